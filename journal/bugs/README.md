@@ -4,40 +4,41 @@ One page for each cause, those that are not wholly mended first. Models found, m
 
 ## Since commit 9f0f77b
 
-Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. The [README](../../README.md#known-issues) also names the open bugs that have no page yet.
+Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. The [README](../../README.md#known-issues) describes the open ones for users.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | partly: after only a part of the earlier version, an update can add its files to another folder of that name, and the folder that is offered may have lost its copy (page-update-merges-into-another-senders-folder, page-offers-a-folder-whose-copy-is-gone) | one read of the file list before an update is queued |
-| A16 | [A full network loses deliveries if churn stays doubled for two days](days-of-doubled-churn.md) | open | none |
-| B11 | [A cheat stores more than its quota, and one recipient can use up a relay's month](quota-and-month-used-up.md) | open, with one part mended | one more small file on a relay, for a delivery whose lots take several placements to name |
+| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the run that showed it now loses nothing, but 100 unequal relays with lots 8 times too large can still lose one | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk |
+| B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A cheat is stopped at twice its quota, plus what it uploads in the 20 minutes that this takes | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay, and one optional field on the wire |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
 | D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | partly: reruns now end, but a correction still takes longer than it should while relays keep failing | a synced write for each count that finds a borrowed lot short |
+| D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
+| D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | open. One cause is mended, which makes such lists about a fifth shorter | a client keeps up to 64 listed records in memory until their next read |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
-| T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: CI has no race detector, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
-| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | open. Edits are refused until the delivery ends; no data is lost | none |
-| new | [A restored invite key's new invites collide with its unused ones](restored-invite-key-spoils-its-invites.md) | open | none |
-| new | [Letting a house back restarted its link's time limit](add-restarts-a-links-limit.md) | open: the fix was undone | none |
-| new | [The spare key's folder gave new volunteers the names of old ones](spare-key-repeats-names.md) | partly: a restored or copied folder can still repeat the names of an invite that it has no note of, if that is unused or the folder is offline (restored-folder-gives-volunteers-names-twice). By reading, a new invite key with an earlier key's name can still repeat that key's names | one read of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline |
-| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some untouched folders of 9f0f77b need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
+| T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
+| new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | open | none |
+| new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
+| new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
+| A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
+| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some parts that 9f0f77b took with `--only` need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
 | A3 | [Relays whose hours ended together rested with a delivery's only copies](rest-with-the-only-copies.md) | mended | relays that work all day get more of the lots. A relay with hours may rest earlier. Admission computes up to 24 limits for each roster, and refuses more networks |
-| A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing several volunteers at once needs `--undrained` |
+| A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call |
 | A5 | [Removing a deputy brought her failed edit to life](removal-revives-a-failed-edit.md) | mended | `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. Overruling an edit restarts the keep period, and an overruled expiry is restated as the time that is left |
 | A6 of the list at 9f0f77b | [Widening a correction left its borrowed data restricted](widen-left-borrowed-data.md) | mended | `widen` takes several deliveries, and refuses one of two live versions that share data. Record nodes of 9f0f77b refuse to widen an ended lender, and the command then says so. A few more reads for each `widen` |
 | A7 | [Withdrawing a deputy deleted the sender's delivery](withdrawn-deputys-link.md) | mended | such a delivery stays on the sender's quota until the link is revoked or the delivery expires |
-| A8 | [Data was deleted under a download that a lease should have covered](deleted-under-a-lease.md) | mended, except for the first half second of a package of up to 64 KiB | data stays for up to 45 minutes after a download, not 30. With a keep under 30 minutes that holds for every package over 64 KiB, and a receive makes one more write |
+| A8 | [Data was deleted under a download that a lease should have covered](deleted-under-a-lease.md) | mended | data stays for up to 45 minutes after any download, however small the package. Each download signs one more statement. A quick part, or a quick second fetch, waits one more round trip |
 | A9 of the list at 9f0f77b | [An update could stop half old and half new](update-stopped-halfway.md) | mended | one synced file, and one more rename for each replaced or cut file, between which its name is missing. A rerun reads the staged files that had not moved. A cut file that can't be moved now fails the update, where it used to stay |
-| A10 of the list at 9f0f77b | [An update deleted a file of the new version, or one that was put back](update-deleted-wrong-files.md) | mended | if a version only cuts files, a second drive at the same path keeps them, and names them |
-| A11 of the list at 9f0f77b | [A receipt was signed over a write that baton had stopped looking for](touched-file-hid-a-rewrite.md) | mended, but for the stated limits | a receive beside a program that touches the files at each of three reads exits 5. Up to two more descriptors for each large file under way |
+| A10 of the list at 9f0f77b | [An update deleted a file of the new version, or one that was put back](update-deleted-wrong-files.md) | mended, but for a copy that can't be told from a folder with a restored file | if a version only cuts files, a copy that missed it keeps and names them unless its change times show that they never left |
+| A11 of the list at 9f0f77b | [A receipt was signed over a write that baton had stopped looking for](touched-file-hid-a-rewrite.md) | mended, but for a late write on a drive without change times, which no fix can see | a receive beside a program that touches the files at each of three reads exits 5. Up to two more descriptors for each large file under way |
 | A12 of the list at 9f0f77b | [A part of a changes-only version destroyed bytes that the rest needed](part-of-changes-barred-the-rest.md) | mended | an urgent part of such a version must go into another folder |
 | A13 of the list at 9f0f77b | [A correction dropped a longer term](correction-dropped-a-longer-term.md) | mended | optional fields in the journal, and one synced write and one read for each restart |
-| A14 of the list at 9f0f77b | [A correction's scratch file filled the disk, and a stop lost it](correction-filled-the-scratch-file.md) | mended | a few round trips for each round: at most 64 rounds up to 64 GiB, and one for each GiB of mixed pieces beyond |
+| A14 of the list at 9f0f77b | [A correction's scratch file filled the disk, and a stop lost it](correction-filled-the-scratch-file.md) | mended | a few round trips for each round: at most 64 rounds up to 64 GiB, and one for each GiB of mixed pieces beyond. A round also ends at half of the drive's spare room, so a nearly full drive has many |
 | A14 | [A gateway never let a link's house fetch a correction](gateway-refuses-a-guest.md) | mended once the record nodes are upgraded | none |
 | A14 | [Someone who was added as a correction began could never receive it](add-before-the-version.md) | mended for additions from now on | `add` waits up to a minute for a send that has put only its offer on record, and then exits 1 |
 | A15 of the list at 9f0f77b | [The handoff rested on old checks](handoff-rested-on-old-checks.md) | mended | one more look at the names and times of all the source's files for each try to certify |
 | B1 | [A revocation missed a correction that was under way](revocation-misses-a-correction.md) | mended | `revoke`, `add`, `cancel` and `widen` list the user's deliveries, and read each one once in a home's life. A correction lists them four times, and names its recipients a few round trips later |
-| B2 (P4), B3 (P3, P5), A13 (P6), C1 (P7), C12 (P12, P19) | [A correction from the page was more open than the version that it replaced](page-corrections.md) | mended, but the dialog still names someone who is revoked only in an older version (page-confirmation-names-a-revoked-person) | the dialog's count of files reads the record. Go gains `Client.LastLink`, since the page uses only the public package |
+| B2 (P4), B3 (P3, P5), A13 (P6), C1 (P7), C12 (P12, P19) | [A correction from the page was more open than the version that it replaced](page-corrections.md) | mended | the dialog's count of files reads the record. Go gains `Client.LastLink`, since the page uses only the public package |
 | B2 | [A group, a link or a later version undid a revocation](revocation-is-undone.md) | mended | a group that was revoked as a whole no longer comes back as a group. A home reads its released deliveries of a path once more, since their cached answers followed the old rule |
 | B3 | [A correction was more open than the version that it replaced](correction-is-more-open.md) | mended | one small file for a send with `--exclude`, and the flag `--no-exclude`. The first correction of such a send by an earlier release must repeat the patterns |
 | B4 | [Someone stayed a deputy though the commands said otherwise](deputy-outlives-her-removal.md) | mended | one more round trip when the nodes disagree about a deputy. Removing someone who never was a deputy uses one of the member's 200 places |
@@ -59,22 +60,35 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | C6, T2 | [`status` said `safe` though a holder was silent to recipients, or sent them wrong bytes](safe-though-a-holder-serves-nobody.md) | mended | a recipient whose firewall blocks one holder gets that holder's lots one more copy. A download that has seen wrong bytes may end a second later |
 | C7 | [One withdrawn colleague spoiled an upload link](withdrawn-colleague.md) | mended | a send by a link looks each of its recipients up twice more |
 | C8 of the list at 9f0f77b | [A changes-only version called files missing that were there](changes-only-called-files-missing.md) | mended | none |
-| C9 (K14, K15) | [An unfinished correction showed a wrong size, and a refused one stayed unmentioned](unfinished-correction-misleads.md) | mended | every delivery's size is `unknown`, or 0 in JSON, until its version or a recipient is on record |
+| C9 (K14, K15) | [An unfinished correction showed a wrong size, and a refused one stayed unmentioned](unfinished-correction-misleads.md) | mended | in another home of the sender, a delivery's size is `unknown` until its version or a recipient is on record |
 | C9 of the list at 9f0f77b | [A late edit of an expired lender exited 0](late-edit-of-an-expired-lender.md) | mended | none |
 | C9, K13, K16 | [A removed deputy's exit code, the log's order and other small false words](small-false-words.md) | mended, except that a dry run reads no files, and so can't see bytes that changed behind the same sizes and times | a refused edit reads the record once more |
 | C10 | [`doctor` failed a record node behind a router without NAT loopback](doctor-without-nat-loopback.md) | mended | one new call between record nodes |
 | C11 | [A whole link was called mistyped, and some saved links were not read](link-beside-a-mention.md) | mended | none |
+| C12 (P14, P15, P16, and most of the smaller ones) | [The page dropped a warning, misnamed an ending and miscounted a part](page-small-false-words.md) | mended | none |
 | D1 | [A middle relay never stopped, once a relay that it spliced to had frozen](middle-relay-never-stops.md) | mended | none |
+| D3 | [A busy gateway starved a latecomer](gateway-shares-turns-not-bytes.md) | mended | a caller who leaves a gateway or a middle relay wastes the rest of one turn, at most 18 kB |
+| D3 | [Two downloads shut everybody else out of a gateway](gateway-keeps-first-comers.md) | mended. A gateway with fewer than five connections for each member at work can't give everyone a quorum at the same moment | a full gateway closes connections of whoever has most, and what was under way on them is sent again. A transfer that it has refused keeps to fewer connections for ten minutes. Members together have at most 10,240 connections, not 12,288 |
+| D5 | [A proxy's limit on connections stopped a transfer, with a false hint](proxy-limits-connections.md) | mended, for proxies that answer a further request with an HTTP status below 500. One that answers 503 or hangs up still looks like a node that is down | a refused address costs one more request to the proxy. A transfer that has met the limit keeps to fewer connections for ten minutes |
 | D6 of the list at 9f0f77b | [A hung share where an earlier version went stopped a download](hung-share-stopped-a-version.md) | mended | 15 s for each silent place, and one more copy in memory of what is read from another folder |
+| D7 | [With old relays, a link's receive with a short timeout never succeeded](link-trial-outlasts-the-timeout.md) | mended | a link is used without a trial of its folder sooner: at once if no relay gives the file list and one is older, and otherwise after half of a `--timeout` below two minutes |
 | D8 of the list at 9f0f77b | [One node's lone expiry left a lender with no node to spare](lone-expiry-of-a-lender.md) | mended; an expiry that a node of 9f0f77b signed alone stays on record | a new call between record nodes, about 35 of them for each expiry among five nodes. While too few nodes are upgraded, a lender's expiry may be late |
 | E1 | [Mail locked accounts, and failed with strict or odd servers](mail-and-strict-servers.md) | mended. Only mocks were tried | after a refusal, the same password rests for 15 minutes, even if the server's side is mended sooner |
 | E2 | [A link that a correction had carried over could not be replaced](carried-link-cannot-be-replaced.md) | mended | none |
+| E3 | [UPnP mapped the port on a line that was not in use](upnp-on-the-unused-line.md) | mended. Behind a second router, two connected lines can't be told apart, and the first that accepts is taken | two more questions for each line at each renewal, if the router lists more than one |
+| E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | mended within one process. Each new command still tries once, and a request that is given up before its answer is not counted | behind a proxy with a password, three or four connections open in each round trip, so a large transfer reaches its speed later. In one run with 90 relays and 0.2 s for each tunnel, 400 MB took 11 s to send and 19 s to receive, against 6 s each with no password. Three requests in a row for silent nodes can delay one for a new address by up to 10 s |
+| E5 | [The documents contradicted each other, or the program, in 28 places](documents-disagree.md) | mended where the sentence was wrong. Five places wait for bugs that have their own pages | none |
 | E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
+| E6 | [On Windows, the last rename could replace a file that had just appeared](windows-rename-replaces.md) | mended. No real Windows has run it | none |
 | new | [A Go program's log showed links and their passphrases](logged-links.md) | mended for every type that the package returns. A caller's own struct that holds a link is still logged by its JSON form | lists of links and of upload links have the named types `Links` and `Requests` |
 | new | [A clock that was put right during an upload misdated the certificate](mended-clock-misdates-a-replacement.md) | mended | one more round trip for an upload of over a minute |
 | new | [A correction missed a term that the replaced version got during its upload](correction-missed-a-later-term.md) | mended | two more reads of the record at a correction's handoff |
+| new | [A correction of 9f0f77b was finished with a weak link, or without someone whom it named](upgraded-correction-misjudged.md) | mended | such a rerun exits with 2 until the sender cancels the upload, or accepts its links with a flag |
+| new | [A correction that expired before its send ended was called "replaced already"](expired-correction-blocked-its-send.md) | mended | one query for the time, if a later version has an expiry |
 | new | [A correction was certified on the receipts of dead relays](certificate-on-old-receipts.md) | mended | one more roll call when the checks at the handoff take over ten seconds |
+| new | [A correction's --regions dropped the inherited --volunteers](correction-dropped-the-other-list.md) | mended | a correction can no longer shed one list by giving the other; it must give a longer list |
 | new | [A deputy's addition undid the sender's revocation in every later version](deputy-lifts-a-bar.md) | mended | a deputy who can't read an earlier version must add newcomers by name |
+| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | mended, unless the only node with her vote is down during the removal | `deputy remove` asks every node once more about each live delivery, and waits up to 2 s for a silent one. Named again, she can't cancel that one delivery. Each dead cancel takes one of the member's 200 places, up to half of them |
 | new | [A displaced hook lost its events in a new folder](displaced-hook-in-a-new-folder.md) | mended | none |
 | new | [A fast clock let a removed deputy's recipient get the next version](wrong-clock-passes-the-deputy-guard.md) | mended | none |
 | new | [A former deputy's unused link was inherited](former-deputys-link-is-inherited.md) | mended | none |
@@ -82,17 +96,24 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A list's old id passed the check of its name](list-name-spelled-otherwise.md) | mended | none |
 | new | [A new delivery did not name those who were added to a finished one](new-delivery-dropped-the-added.md) | mended | none |
 | new | [A new root key signed a list of gateways that nobody had seen](new-key-signs-an-unseen-list.md) | mended. A list that an earlier release had adopted counts as seen | an empty file, `gateways.unseen`, in the operator's folder |
-| new | [A refused `add` changed the record](refused-add-changes-the-record.md) | mended | one optional field in a write, which older nodes ignore |
-| new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | mended for `add`, `revoke` and `expire`. A `cancel` reads no record after its write, so it has no status to show, and exits 1 saying that it is on record | a deputy's `revoke` reads the record once more |
+| new | [A refused `add` changed the record](refused-add-changes-the-record.md) | mended | one optional field in a write, which older nodes ignore. After the handoff, each node reads from a quorum before it stores an `add` or a `revoke`, so those take one more round trip among the nodes, and wait while the nodes can't reach each other |
+| new | [A relay that was leaving for its hours kept no reserve of its monthly limit](end-of-hours-drops-the-reserve.md) | mended | none |
+| new | [A removed deputy's edit retried the same replies without end](stale-batch-is-retried.md) | mended | a read of a batch that has failed asks every node again |
+| new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | mended | a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end |
 | new | [A repeated `add` printed a link that had already lapsed](repeated-add-gives-a-lapsed-link.md) | mended | each failed `add` of a link that lapses counts toward the delivery's 2,000 namings, on the nodes that voted for it |
 | new | [A repeated `revoke` barred nobody, and a repeated `add --to-link` let nobody back](repeated-edit-changes-no-bar.md) | mended | such an edit begins `--keep` anew, and so it does an unused link's time limit |
 | new | [A repeated revoke missed a correction that had made no offer yet](repeated-revoke-misses-a-correction.md) | mended | none |
+| new | [A restored invite key's new invites collide with its unused ones](restored-invite-key-spoils-its-invites.md) | mended for invites that are signed from now on | an invite key can't sign offline, or before the record nodes are upgraded. One write of the record for each of its invites, and two more reads for each 256 places that are left |
 | new | [A restored record node that nobody reached called itself healthy](restore-undoes-a-move.md) | mended | none |
+| new | [A resumed --again settled nothing, and did not name the added](resumed-again.md) | mended | one more optional field in a send's journal |
 | new | [A revoked house came back as a team, with a new member, or with other capitals](revoked-house-in-another-form.md) | mended | revoking a team's last member bars the team's name too |
 | new | [A row that began with `########` and a tab was dropped](row-of-hashes.md) | mended | a comment of several `#` and a tab is now refused |
+| new | [A send that could never fit its quota first cancelled an upload, or used a link](quota-refused-too-late.md) | mended | none |
 | new | [A send that failed settled a revocation](failed-again-settles.md) | mended | a send that is interrupted and resumed settles nothing, so `--again` is needed once more |
+| new | [A send that was paused past its expiry made a second delivery](paused-send-delivered-again.md) | mended | such a send exits with 1 |
 | new | [A send with --again cancelled an upload of the same sizes](again-cancelled-an-upload-of-the-same-sizes.md) | mended | when `--again` is added to a command, its upload goes on only after the scan and the comparison |
 | new | [A send with --again took over an earlier upload](again-took-over-an-upload.md) | mended | with `--again`, an edited upload is not resumed |
+| new | [A send without --replaces could name a revoked team](plain-send-named-a-revoked-team.md) | mended | such a send exits with 1 until it has `--again` |
 | new | [A sender's watch that began offline hid an expiry](sent-watch-begun-offline.md) | mended. A cancel has no date, so that of an older delivery before the first look still gives no event | none |
 | new | [A stopped merge asked for its room again](stopped-merge-wanted-room-twice.md) | mended | none |
 | new | [A watch that began offline hid an expiry](watch-begun-offline.md) | mended. A cancel has no date, so one from before the first look still gives no event | none |
@@ -100,45 +121,59 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A withdrawn member kept its upload by a link](withdrawn-uploader.md) | mended | none |
 | new | [A wrong clock dated what others judge](wrong-clock-dates-statements.md) | mended | one round trip for a cancel, for each delivery in `deputy add`, and for a small correction; none for a first send |
 | new | [After "the source changed", a rerun dropped a longer term](changed-source-dropped-a-longer-term.md) | mended | one synced write and one read when a send fails in this way |
+| new | [After a deputy's removal, a correction inherited only the time that was left](correction-inherited-a-remainder.md) | mended | a version that was given 30 days, and two more on its last day, passes on 30 days and not two |
 | new | [After an upgrade, a correction's rerun dropped a revocation or made one](upgrade-during-a-correction.md) | mended | one more look at the series for each correction |
 | new | [After an upgrade, a rerun kept a flag that was dropped](upgraded-rerun-kept-a-dropped-flag.md) | mended | a few bytes in a correction's journal |
 | new | [After an upgrade, a rerun revoked a team that --again had let in](upgrade-revokes-a-pardoned-team.md) | mended | none |
 | new | [After an upgrade, one run by hand took a hook's events](upgraded-hook-loses-events.md) | mended, unless two other programs run before the hook's first run after the upgrade | where the old hook is unknown, as in `watch --sent`, the second program or address gets the events since the upgrade again |
 | new | [An inherited pattern cut a wanted file, or let an excluded one through](inherited-pattern-is-guessed.md) | mended | after a rename or another change of the paths, patterns with a slash must be typed again |
 | new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | such a send asks for the patterns |
+| new | [An inherited pattern missed files that had moved inside the package](inherited-pattern-misses-moved-files.md) | mended | the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of an excluded one makes the send ask for the patterns |
 | new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
+| new | [An upload link for a misspelt region drew no warning](upload-link-for-no-relay.md) | mended | one more fetch of the roster for a restricted link |
 | new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |
 | new | [Invites that a key's new limits had voided were listed as good](invites-lists-what-a-changed-key-voided.md) | mended | none |
+| new | [Letting a house back restarted its link's time limit](add-restarts-a-links-limit.md) | mended | a correction that 9f0f77b sends after such an `add` inherits the shorter remainder |
 | new | [New record nodes called data lost whose holder was only away](new-record-nodes-call-resting-data-lost.md) | mended | after most nodes are replaced, a receive waits for data that is truly lost, where it might have given up |
 | new | [No alert fired for a relay whose disk went while it rested](no-alert-for-a-missing-disk-at-rest.md) | mended | one rule |
 | new | [No alert fired though no send could be admitted](no-alert-when-no-send-is-admitted.md) | mended | two gauges and two rules |
 | new | [One fast clock made a later offline removal of a gateway do nothing](fast-clock-keeps-a-removed-gateway.md) | mended | none |
 | new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
+| new | [One liar and one slow node failed a send by upload link](liar-failed-a-send-by-link.md) | mended | a lookup that is refused for another cause, while the link is usable, fails half a minute later |
 | new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
 | new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
-| new | [Removing a deputy could expire a delivery at once](removal-guessed-the-time.md) | mended. A correction still inherits the restated remainder, and not the first period (removal-shortens-what-a-correction-inherits) | such a removal waits until the record nodes tell the time |
+| new | [Removing a deputy could expire a delivery at once](removal-guessed-the-time.md) | mended | such a removal waits until the record nodes tell the time |
 | new | [Removing a deputy revoked the sender's own links](unused-links-count-as-one.md) | mended | none |
 | new | [Restarts kept a failed edit alive](restarts-keep-a-dead-edit-alive.md) | mended | one optional field in a merge, which older nodes ignore |
+| new | [Revoking a team's last member revoked the successor](leaver-took-the-team.md) | mended | one more statement when a team loses its last member. Old record nodes and readers accept it |
 | new | [Revoking one person revoked a whole team](revoke-takes-another-name.md) | mended | a member whom a group or a list holds only by id no longer takes a link that has its contact's name, just as a typed id does not |
+| new | [The advice to replace a link could delete the data, or drop its protections](advice-to-replace-a-link.md) | mended | with a keep period under a day, the advice has four steps |
+| new | [The handoff overrode a correction's own expire](handoff-overrode-an-expire.md) | mended | one more optional field in a send's journal |
 | new | [The handoff undid a deputy's add](handoff-undoes-a-deputys-add.md) | mended | none |
+| new | [The list of changes lost the bytes of names that are not UTF-8](changes-lose-bytes.md) | mended | none |
 | new | [The operator was not told of a correction whose borrowed data was lost](operator-overlooked-a-lost-correction.md) | mended | a second sample in each pass for each correction that borrows |
 | new | [The operator's folders missed the gateways](operator-and-gateways.md) | mended | `invite` takes one more round trip, or 3 s more if the nodes are silent |
 | new | [The part that completed a folder listed only itself](last-part-listed-only-itself.md) | mended | none |
+| new | [The report called two corrections "this one"](twin-in-the-report.md) | mended | none |
+| new | [The spare key's folder gave new volunteers the names of old ones](spare-key-repeats-names.md) | mended | a few reads and a write of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline. A group's newcomer makes each node read that group's members, and keep one more row |
+| new | [Two corrections that ended together drew no warning](twin-corrections-drew-no-warning.md) | mended | one more read at the end of a correction; both sends may warn |
 | new | [Two short blips were reported as an outage](two-blips-make-an-outage.md) | mended | `spells.1` is written at each look while trouble lasts |
 | new | [With a slow clock, `log --since` left out the send's own offer](slow-clock-drops-the-offer-from-log-since.md) | mended | with a slow clock, `--since` may list an offer or a local line that is too old |
 | new | [With a slow clock, the later copy of a relay stopped the running one](slow-clock-lets-a-stale-twin-win.md) | mended | one optional field in the twins' call |
 | new | [`--follow-links` sent an excluded folder, and took in the hash list](followed-link-into-excluded.md) | mended | with `--follow-links`, each pattern takes one more pass over the names |
 | new | [`check` counted a skipped partial folder as extra](partial-folder-counted-as-extra.md) | mended | none |
 | new | [`doctor` passed a gateway that nobody could reach](doctor-passes-an-unreached-gateway.md) | mended | one more connection in `doctor` |
-| new | [`doctor` passed a record node to which no user could connect](doctor-passes-a-node-behind-a-shut-firewall.md) | mended | one new call between record nodes; without NAT loopback, `doctor` passes only once a peer is upgraded |
+| new | [`doctor` passed a record node to which no user could connect](doctor-passes-a-node-behind-a-shut-firewall.md) | mended | one new call between record nodes; without NAT loopback, `doctor` passes only once a peer is upgraded. Each health check costs up to two handshakes with each peer |
 | new | [`doctor` passed a withdrawn relay at rest if it had been restored](doctor-passes-a-restored-withdrawn-relay.md) | mended | the words of one refusal are now part of the protocol |
 | new | [`doctor` passed a withdrawn relay while it rested](doctor-passes-a-withdrawn-relay-at-rest.md) | mended | none |
 | new | [`network status` exited 0 once every delivery was lost](no-relay-exits-0.md) | mended | none |
 | new | [`record set` deleted a new node's draft](record-set-drops-the-draft.md) | mended | none |
 | none; found after the list at 9f0f77b | [A half-updated folder lost its plan while it had another name](folder-set-aside-lost-its-plan.md) | mended | each receive into that destination warns until the folder is back or the hidden folder is deleted |
+| none; found after the list at 9f0f77b | [A refusal left out the check that would have cured it](refusal-omitted-the-check.md) | mended | a home that was too full to keep its sums still needs that `check` |
 | none; found after the list at 9f0f77b | [A second plan left out what the first had removed](second-plan-forgot-the-removed.md) | mended | none |
-| none; found after the list at 9f0f77b | [A stopped update mixed a folder that had been restored](old-plan-mixed-a-restored-folder.md) | mended | the files of the plan are read once more in a restored folder |
-| none; found after the list at 9f0f77b | [Going back to the first version destroyed an edited file](going-back-destroyed-an-edit.md) | mended | once a home has received a later version, repairing any copy of the first one needs `--replace` |
+| none; found after the list at 9f0f77b | [A stopped update mixed a folder that had been restored](old-plan-mixed-a-restored-folder.md) | mended | after a kill, each updated file that kept its size is read once more. Restoring or removing one updated file takes the whole update back |
+| none; found after the list at 9f0f77b | [An open file made a stopped update's rerun ignore its timeout](held-file-hung-a-rerun.md) | mended | none |
+| none; found after the list at 9f0f77b | [Going back to the first version destroyed an edited file](going-back-destroyed-an-edit.md) | mended | once a first version is replaced, repairing any copy of it needs `--replace`. Going back past a missed version reads all file lists in the home. Receiving a later version syncs one more small note |
 | none; found after the list at 9f0f77b | [The rerun of an update took nothing back when a move failed](failed-rerun-took-nothing-back.md) | mended | if the delivery has ended, a passing failure in the rerun leaves the earlier version for good |
 
 ## Before commit 9f0f77b
@@ -154,13 +189,13 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | mended, for links that are signed for from now on | a new term ends up to a second later. Each node signs one more stamp for a link. Commit 2609d00 can't read a record in which a link's owner has signed |
 | K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended; proofs that were already given out stay as they are | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it must name the files once |
-| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
+| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | mended here, but for a relay's month and the quota, which [a later page](quota-and-month-used-up.md) takes up | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | stated limits: the first lies in signed bytes, and the second in a program that must be upgraded | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
-| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: in a store of over 256 MiB, a leaf that goes bad while the node runs can fill its memory before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
-| new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
+| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages. A commit keeps a copy of its keys |
+| new | [A relay stays above a lowered capacity](lowered-capacity.md) | mended, where other relays can take the lots | those deliveries are `short` until their new copies exist. All of the relay's lots of a delivery are copied, though it may keep some |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
