@@ -30,7 +30,8 @@ type updatePlan struct {
 	Since   delivery.ID  `cbor:"2,keyasint"` // the version from which the changes are counted
 	Cuts    []step       `cbor:"3,keyasint"`
 	Moves   []step       `cbor:"4,keyasint"`
-	Folders []storedName `cbor:"5,keyasint"` // those that are cut, each before what is in it
+	Folders []storedName `cbor:"5,keyasint"`           // those that are cut, each before what is in it
+	Kept    []item       `cbor:"6,keyasint,omitempty"` // some files that no step touches, by which the tree is known again
 }
 
 // A storedName is a path in the destination, with slashes. It need not be text.

@@ -143,7 +143,7 @@ func lacksTreeAt(ctx context.Context, path string, plan *updatePlan) bool {
 }
 
 // lacksTree reports whether the tree to update is missing, and not because the plan replaces all of it. What has its
-// name is another tree if it lacks what was moved there, and has no file of the plan.
+// name is another tree if it lacks what was moved there, has no file of any step, and has under half of the kept files.
 func (u *updater) lacksTree(ctx context.Context) bool {
 	top := u.plan.Top.local()
 	if there, err := u.exists(top); !there {
@@ -152,6 +152,11 @@ func (u *updater) lacksTree(ctx context.Context) bool {
 	isThere := func(it item) bool {
 		held, _ := u.holds(ctx, storedName.local, byTime, []item{it}) // what can't be read shows nothing
 		return held && it.State.Kind != listing.Folder
+	}
+	if kept := len(u.plan.Kept); kept > 0 {
+		if missing := slices.DeleteFunc(slices.Clone(u.plan.Kept), isThere); len(missing) <= kept/2 {
+			return false
+		}
 	}
 	return u.lacksMoved() && !slices.ContainsFunc(u.steps, func(s step) bool {
 		return slices.ContainsFunc(s.New, isThere) || s.Old != nil && isThere(item{Name: s.Name, State: *s.Old})

@@ -284,6 +284,22 @@ func TestAStoppedUpdateLeavesAnotherFolderOfItsNameAlone(t *testing.T) {
 	expect(t, film, filmIn(t, v2.dir))
 }
 
+func TestAStoppedUpdateKnowsItsFolderByTheUnchangedFiles(t *testing.T) {
+	v1 := pack(t, files{"film/a": "1", "film/credits": "same", "film/logo": "same", "film/sound": "same"})
+	v2 := pack(t, files{"film/a": "22", "film/credits": "same", "film/logo": "same", "film/sound": "same", "film/z": "22"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/z"))
+	refused(t, err, "film")
+	film, aside := filepath.Join(out, "film"), filepath.Join(out, "aside")
+	must(t, errors.Join(os.Remove(filepath.Join(film, "a")), os.Rename(film, aside), os.Mkdir(film, 0o777)))
+	must(t, os.Rename(filepath.Join(aside, "logo"), filepath.Join(film, "logo")))
+	FinishUpdates(t.Context(), out, unheard, unheard)
+	expect(t, film, files{"logo": "same"})
+	must(t, errors.Join(os.RemoveAll(film), os.Rename(aside, film)))
+	FinishUpdates(t.Context(), out, unheard, unheard)
+	expect(t, film, files{"a": "1", "credits": "same", "sound": "same"})
+}
+
 func TestAStoppedUpdateIsTakenBackIfAnAddedFolderHasLostAFile(t *testing.T) {
 	v1, v2 := pack(t, files{"film/z": "1"}), pack(t, files{"film/new/a": "22", "film/new/b": "22", "film/new/deep/c": "22", "film/z": "22"})
 	out := treetest.Write(t, t.TempDir(), v1.files)
