@@ -1,7 +1,7 @@
 # A drain said "safe to delete its folder" while the relay had a delivery's last lots
 - Rows: A4
-- Scripts: drain-at-a-rest-skips-its-checks, withdrawn-group-drains-to-itself, single-withdrawals-lose-a-delivery
-- Tests: TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots, TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself, TestNoSingleRelayIsWithdrawnBeforeItHasDrained, TestADrainedRelayIsWithdrawnHoweverManyAreAway
+- Scripts: drain-at-a-rest-skips-its-checks, withdrawn-group-drains-to-itself, single-withdrawals-lose-a-delivery, old-drain-lets-a-working-relay-be-withdrawn
+- Tests: TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots, TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself, TestNoSingleRelayIsWithdrawnBeforeItHasDrained, TestADrainedRelayIsWithdrawnHoweverManyAreAway, TestAnOldDrainThatTwoRecordNodesRememberDoesNotCount
 - State: mended
 - Cost: an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call
 
@@ -22,3 +22,6 @@ A model that tested the fix lost deliveries in two more ways. Our hint advised w
 The list of absences has only 16 entries, so in a large network every drained relay would have been refused, and operators would have learned to give the flag always. The roster and that list were also read at two moments, between which a relay could return.
 Our first mend had the nodes answer from their view and their departures. It still took "not heard of" for "drained", and a tester withdrew an absent group after the record nodes had been replaced. Nodes now remember who has said that it has drained, and everyone else counts as undrained. So a relay that drained before the upgrade, or under other record nodes, needs the flag too.
 A tester then had one node miss a drain, and restored another, and the relay was refused for good. A starting node now takes the list from its peers (record-nodes-forget-a-drain, TestRecordNodesLearnOfADrainThatTheyHaveMissed).
+
+**That mend weakened the guard.** It believed any two of five nodes that named a drain, since one of them must be honest. But an honest node can be out of date. A model that tested it put a drained relay back to work while one node was off, and restored another from a snapshot. `withdraw` then ended the relay with a delivery's only copy.
+A drain again counts only if no more of a quorum's answers lack it than nodes may be faulty, and starting nodes learn by the same rule. The cost is that a drain which two of five nodes missed at once may need `--undrained`.

@@ -105,6 +105,23 @@ func TestRecordNodesLearnOfADrainThatTheyHaveMissed(t *testing.T) {
 	})
 }
 
+func TestAnOldDrainThatTwoRecordNodesRememberDoesNotCount(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 4}, func(c console.Console) {
+		relay, stale := c.Relays()[0], c.Records()[:2]
+		c.Do("operator relay drain --dir", relay.Dir)
+		time.Sleep(3 * time.Minute)
+		c.Shut(stale...)
+		c.Do("operator relay drain --cancel --dir", relay.Dir)
+		c.Restart(relay)
+		time.Sleep(time.Minute)
+		c.Shut(relay)
+		c.Restart(stale...)
+		time.Sleep(time.Minute)
+		c.Shut(c.Records()[4]) // so that both are among those that answer
+		ct.Fails(c, c.Try("operator network withdraw --dir $net volunteer-0"), 2, "1 relay")
+	})
+}
+
 // startClub starts the relays of four volunteers who share an invite, and returns a function that kills them.
 func startClub(c console.Console) (kill func()) {
 	var relays []*cluster.Process
