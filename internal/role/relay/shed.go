@@ -48,7 +48,8 @@ func (r *relay) othersCouldHold(ctx context.Context, a *statement.Admitted, lots
 	for _, lot := range lots {
 		staying := map[string]bool{}
 		for _, holder := range r.others(found.Of(lot.Index())) {
-			if holder.Relay.Counts() && holder.Relay.Free > 0 { // a holder with no room may be above its capacity too
+			// A holder with no room may be above its capacity too. Of two such, the lower id has the first claim to room.
+			if holder.Relay.Counts() && (holder.Relay.Free > 0 || identity.Compare(r.node.Key.ID(), holder.Relay.ID) < 0) {
 				staying[holder.Relay.Volunteer] = true
 			}
 		}
