@@ -23,7 +23,7 @@ I chose the third. Measured on real processes: one failed login in a send, and t
 A 407 ends a command at once only if this process has never had its login accepted. After that it is passing trouble, which the transfer shows and waits out.
 The state belongs to the process, since the page and `watch` run many transfers with one account. It is not stored, so each new command tries once more. A user who types ten commands with a wrong password has made ten tries.
 
-A password that has worked may lapse at any moment, and a proxy that lets some nodes through without a login makes a wrong one look accepted. [Two more rules](bugs/burst-of-failed-proxy-logins.md) keep both to nine failed logins in half an hour.
+Two cases can still cause a burst of failed logins. When a password lapses during a transfer, every connection that is being opened at that moment fails. And a proxy that lets some nodes through without a login makes a wrong password look accepted.
 
 ## Naming the refusal
 

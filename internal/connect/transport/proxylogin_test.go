@@ -3,11 +3,9 @@ package transport
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,22 +15,19 @@ import (
 )
 
 func newLogin(user *url.Userinfo) *login {
-	return &login{proxy: &url.URL{Host: "proxy:3128", User: user}, reached: map[string]bool{}, changed: make(chan struct{})}
+	return &login{proxy: &url.URL{Host: "proxy:3128", User: user}, changed: make(chan struct{})}
 }
 
 // ask logs in once, at a proxy that takes so long to answer with a status.
 func ask(ctx context.Context, l *login, takes time.Duration, status func() int) error {
-	return askTo(ctx, l, "node:1", takes, status)
-}
-
-func askTo(ctx context.Context, l *login, addr string, takes time.Duration, status func() int) error {
-	try, err := l.await(ctx, addr)
+	done, err := l.await(ctx)
 	if err != nil {
 		return err
 	}
-	defer try.end()
+	defer done()
+	asked := time.Now()
 	time.Sleep(takes)
-	return try.note(&http.Response{StatusCode: status()})
+	return l.note(asked, &http.Response{StatusCode: status()})
 }
 
 func TestARefusedPasswordIsTriedTooSeldomToLockAnAccount(t *testing.T) {
@@ -57,82 +52,6 @@ func TestARefusedPasswordIsTriedTooSeldomToLockAnAccount(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Fifty connections are being opened all the time, and the password lapses after a second.
-func TestAPasswordThatLapsesFailsTooSeldomToLockAnAccount(t *testing.T) {
-	for seed := range uint64(6) {
-		synctest.Test(t, func(t *testing.T) {
-			l, lapse := newLogin(url.UserPassword("ann", "old")), time.Now().Add(time.Second)
-			takes := time.Millisecond << rand.New(rand.NewPCG(seed, 0)).IntN(10)
-			var failed atomic.Int64
-			var callers sync.WaitGroup
-			for node := range 50 {
-				status := func() int {
-					if needsNoLogin := seed%2 == 1 && node < 5; needsNoLogin || time.Now().Before(lapse) {
-						time.Sleep(time.Millisecond) // to connect
-						return http.StatusOK
-					}
-					failed.Add(1)
-					return http.StatusProxyAuthRequired
-				}
-				callers.Go(func() {
-					for ; time.Since(lapse) < 29*time.Minute; time.Sleep(5 * time.Second) {
-						_ = askTo(t.Context(), l, strconv.Itoa(node), takes, status)
-					}
-				})
-			}
-			if callers.Wait(); failed.Load() < 1 || failed.Load() > 9 {
-				t.Errorf("seed %d: %d logins failed in half an hour", seed, failed.Load())
-			}
-		})
-	}
-}
-
-func TestABurstOfRefusalsLeavesTheLaterTries(t *testing.T) {
-	for _, outage := range []time.Duration{10 * time.Second, 90 * time.Second, 9 * time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			l := newLogin(url.UserPassword("ann", "right"))
-			_ = ask(t.Context(), l, 0, func() int { return http.StatusOK })
-			began := time.Now()
-			status := func() int {
-				if time.Since(began) < outage {
-					return http.StatusProxyAuthRequired
-				}
-				return http.StatusOK
-			}
-			var callers sync.WaitGroup
-			for range 20 {
-				callers.Go(func() {
-					for ask(t.Context(), l, time.Millisecond, status) != nil {
-						time.Sleep(time.Second)
-					}
-				})
-			}
-			if callers.Wait(); time.Since(began) > 3*outage {
-				t.Errorf("an outage of %s cost %s", outage, time.Since(began))
-			}
-		})
-	}
-}
-
-func TestNodesThatAreDownDoNotHoldUpALoginThatWorks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, began := newLogin(url.UserPassword("ann", "right")), time.Now()
-		var slow sync.WaitGroup
-		defer slow.Wait()
-		for range 5 {
-			if err := ask(t.Context(), l, 0, func() int { return http.StatusOK }); err != nil || time.Since(began) > 0 {
-				t.Errorf("after %s: %v", time.Since(began), err)
-			}
-			for node := range 20 {
-				slow.Go(func() {
-					_ = askTo(t.Context(), l, strconv.Itoa(node), dialTimeout, func() int { return http.StatusGatewayTimeout })
-				})
-			}
-			synctest.Wait()
-		}
-	})
 }
 
 func TestALoginThatHasWorkedIsRefusedOnlyInPassing(t *testing.T) {
