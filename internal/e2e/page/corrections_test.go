@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,12 +32,16 @@ func (m corrector) correct(choose func()) cluster.Transfer {
 	m.paste("File or folder to send", m.source)
 	choose()
 	done := eval[int](m.tab, `import("/api.js").then(({ get }) => get("transfers")).then((list) => list.transfers.length)`)
+	before := ct.Must(m.alice.Sent(m.t.Context()))(m.t)
 	m.confirm("Send")
 	m.count(".transfer[data-state=done]", done+1)
 	m.see("This run uploaded")
-	sent := ct.Must(m.alice.Sent(m.t.Context()))(m.t)
-	m.visit("sent", sent[len(sent)-1].Delivery)
-	return ct.Must(m.bob.Receive(m.t.Context(), sent[len(sent)-1].Delivery, m.t.TempDir()))(m.t)
+	sent := slices.DeleteFunc(ct.Must(m.alice.Sent(m.t.Context()))(m.t), func(s cluster.Status) bool {
+		return slices.ContainsFunc(before, func(old cluster.Status) bool { return old.Delivery == s.Delivery })
+	})
+	ct.Check(m.t, ct.Want("the new deliveries", len(sent), 1))
+	m.visit("sent", sent[0].Delivery)
+	return ct.Must(m.bob.Receive(m.t.Context(), sent[0].Delivery, m.t.TempDir()))(m.t)
 }
 
 func has(got cluster.Transfer, name string) bool {
