@@ -15,10 +15,12 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | open. One cause is mended, which makes such lists about a fifth shorter | a client keeps up to 64 listed records in memory until their next read |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
+| E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | open: the fix was undone | none |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | open | none |
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
+| none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | partly mended; open where the folder has no unchanged files, or has lost most of them | each update examines up to 32 more files, and stores their names, sizes and times in its plan |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some parts that 9f0f77b took with `--only` need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
@@ -76,7 +78,6 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | E1 | [Mail locked accounts, and failed with strict or odd servers](mail-and-strict-servers.md) | mended. Only mocks were tried | after a refusal, the same password rests for 15 minutes, even if the server's side is mended sooner |
 | E2 | [A link that a correction had carried over could not be replaced](carried-link-cannot-be-replaced.md) | mended | none |
 | E3 | [UPnP mapped the port on a line that was not in use](upnp-on-the-unused-line.md) | mended. Behind a second router, two connected lines can't be told apart, and the first that accepts is taken | two more questions for each line at each renewal, if the router lists more than one |
-| E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | mended within one process. Each new command still tries once, and a request that is given up before its answer is not counted | behind a proxy with a password, three or four connections open in each round trip, so a large transfer reaches its speed later. In one run with 90 relays and 0.2 s for each tunnel, 400 MB took 11 s to send and 19 s to receive, against 6 s each with no password. Three requests in a row for silent nodes can delay one for a new address by up to 10 s |
 | E5 | [The documents contradicted each other, or the program, in 28 places](documents-disagree.md) | mended where the sentence was wrong. Five places wait for bugs that have their own pages | none |
 | E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
 | E6 | [On Windows, the last rename could replace a file that had just appeared](windows-rename-replaces.md) | mended. No real Windows has run it | none |
@@ -195,7 +196,7 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages. A commit keeps a copy of its keys |
-| new | [A relay stays above a lowered capacity](lowered-capacity.md) | mended, where other relays can take the lots | those deliveries are `short` until their new copies exist. All of the relay's lots of a delivery are copied, though it may keep some |
+| new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: mended where other relays have room for all of the relay's lots of a delivery, and for those of its full fellow holders | those deliveries are `short` until their new copies exist. All of the relay's lots of a delivery are copied, though it may keep some |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
