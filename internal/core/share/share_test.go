@@ -208,3 +208,21 @@ func TestReservationsAloneTakeLittleOfALargeNetwork(t *testing.T) {
 		t.Errorf("a sender that has sent nothing holds %d lots, %d bytes, and then got %v", got, taken, err)
 	}
 }
+
+// Whole lots that wait for a slow disk can't be evicted.
+func TestOneSendersWholeLotsLeaveSlotsForAnother(t *testing.T) {
+	for _, bytes := range []int64{10, 8e12} { // the first runs out of slots, the second of rows
+		s, o := share.NewSpace(1<<50, 1<<50, share.Crowd{Volunteers: 3}, nil), planned(t, 0, 3, bytes)
+		keep := func(delivery.ID) int { return 0 }
+		var err error
+		for n := 0; err == nil; n++ {
+			err = s.Reserve(delivery.ID{1, byte(n), byte(n >> 8)}, o, 0, keep)
+		}
+		if !errors.Is(err, share.ErrBusy) {
+			t.Fatal(err)
+		}
+		if err := s.Reserve(delivery.ID{2}, planned(t, 1, 3, bytes), 0, keep); err != nil {
+			t.Errorf("beside one sender's deliveries of %d bytes, another is refused: %v", bytes, err)
+		}
+	}
+}

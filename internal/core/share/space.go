@@ -21,6 +21,10 @@ const (
 // Admission leaves more than that over the whole network.
 const repairSpacePart = 20
 
+// newcomersPart is the part of the senders' slots and rows that no single invite may take. A whole lot that waits
+// for the disk can't be evicted, so on a slow disk one invite could otherwise shut all others out.
+const newcomersPart = 64
+
 // The reasons to refuse.
 var (
 	ErrFull = errors.New("no space")
@@ -41,7 +45,7 @@ func (h *Holding) unsigned() int64 { return h.Bytes / int64(max(h.Lots, 1)) * in
 
 // A Space decides on senders' reservations at one relay, as it is at one moment.
 //
-// The slots and rows of unsigned lots can be taken back, so one invite may use all
+// The slots and rows of unsigned lots can be taken back, so one invite may use nearly all
 // that senders have until another wants some. Then whoever has most gives way.
 type Space struct {
 	capacity, free   int64
@@ -127,6 +131,8 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 	case s.lots.Used() >= s.lots.Size(), !large && !s.lots.Fits(o.Sender, 1):
 		return fmt.Errorf("%w: the sender has its share of the relay's lots", ErrFull)
 	case in.unsigned+bytes > s.crowd.mostUnsigned(o):
+		return ErrBusy
+	case int64(in.load(1, rows)) > forUsers(MaxFillingRows-MaxFillingRows/newcomersPart):
 		return ErrBusy
 	}
 	for int64(s.filling) >= forUsers(MaxFillingLots) || int64(s.rows+rows) > forUsers(MaxFillingRows) {

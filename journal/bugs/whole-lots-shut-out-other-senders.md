@@ -1,0 +1,16 @@
+# One sender's whole lots shut other senders out of a relay with a slow disk
+- Rows: new
+- Scripts: none
+- Tests: TestOneSendersWholeLotsLeaveSlotsForAnother, TestOneSendersTinyDeliveriesLeaveRoomForOthers
+- State: mended for one invite. Two together can still take every slot until the disk catches up
+- Cost: one invite may fill 3,528 lots at once on a relay, where it could fill 3,584
+
+Found by a model that ran the long tests on an overloaded machine. `TestOneSendersTinyDeliveriesLeaveRoomForOthers` failed once with "the relay is busy". It passed on a rerun, and the failure was first put down to the load.
+
+**Cause.** One invite could take all 3,584 slots that senders have for unsigned lots, because the relay would evict one when another sender came. But a whole lot that waits to be synced is never evicted. When syncs lagged behind uploads, every slot held such a lot, and the other sender was refused.
+
+**How it was shown.** The log of the failure was lost, and three plain runs passed. A copy of the test whose disk stopped after 700 syncs stored 700 + 3,584 deliveries, and the second sender then got the same words. With the fix, that sender's lot is accepted. So this is a cause of that failure, though nothing proves that it was the cause in that run.
+
+**Fix.** No single invite may take the last 64th of the senders' slots and rows. The new test fails without that, for slots and for rows.
+
+**Not chosen.** Lending a newcomer one of repair's slots would break the rule that all queued repairs fit.
