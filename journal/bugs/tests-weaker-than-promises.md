@@ -2,7 +2,7 @@
 - Rows: T1, T3, T4, T5
 - Scripts: none
 - Tests: TestReleasedDataOpens, TestReleasedWorkGoesOn, TestReleasedVersionsGoOn, TestUpgradeOfABusyNetworkOfFormat2
-- State: partly: the race detector leaves out the record node and the whole networks, and the two old failures are still unexplained
+- State: partly: the race detector leaves out the record node and the whole networks, and one of the two old failures is still unexplained
 - Cost: 18 MB of stored networks, and more minutes of CI
 
 Found by a model that read the journal and CI.
@@ -17,7 +17,9 @@ Found by a model that read the journal and CI.
 
 **The independent checker** has its three loosened rules back: for a killed update, a due release and a cancelled lender. It also has wrong clocks, power cuts and a full network now.
 
-**Not looked into:** the one failure of `TestLimitsAndAge`, which passed in every run on busy cores, and a test of a long stall on real disks.
+**`TestLimitsAndAge`** fails when it is starved: on one core at a load of 320, its far `sent` and `inbox` ran out of time. That fits [an open bug](starved-list-overruns-its-time.md).
+
+**Not looked into:** a test of a long stall on real disks.
 
 **The check after the fixes.** A model that wrote none of them ran 20,523 commands on 693 deliveries under faults, the last 4,820 at commit ef5abce6. It saw no lost delivery, wrong byte, lost receipt or leak. That last run still broke 15 checks: nine for the size 0 of a send that has only begun, two for a correction that expires during its send, two for slow corrections whose cause is unknown, one for a slow `sent`, and one for a removed deputy's exit code 1. It judged the lab's own rule for that exit code looser than before.
 

@@ -33,7 +33,9 @@ func TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth(t *testing.T) {
 					id, _ := s.send("--to-link", "North", "--again")
 					editing := s.dora.Start(t.Context(), append([]string{verb, id, "--json"}, edit.flags...)...)
 					time.Sleep(pause)
-					s.alice.Run(t.Context(), "deputy", "remove", "dora") // it fails while her cancel has its votes
+					if err := s.alice.Run(t.Context(), "deputy", "remove", "dora").Err(); err != nil && verb != "cancel" { // it fails while her cancel has its votes
+						t.Fatal(err)
+					}
 					ran := editing.Wait()
 					if done := edit.inEffect(last[baton.Status](t, s.alice, "status", id)); done != (ran.Code == 0) || strings.Contains(ran.Stderr, "attachment") || strings.Contains(ran.Stderr, "send the package") {
 						t.Fatalf("removed after %s, she exits %d, and her edit is in effect: %v: %s", pause, ran.Code, done, ran.Stderr)

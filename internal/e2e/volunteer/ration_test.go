@@ -1,7 +1,9 @@
 package volunteer
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"baton/internal/lab/cluster"
@@ -29,5 +31,25 @@ func TestOneRecipientCannotSpendARelaysMonth(t *testing.T) {
 			c.Errorf("after %d downloads it tells %+v", downloads, now)
 		}
 		c.Receives("carol", id, "film")
+	})
+}
+
+func TestManyRecipientsCanSpendARelaysMonthButNoMore(t *testing.T) {
+	var houses []string
+	for i := range 26 {
+		houses = append(houses, fmt.Sprint("house", i))
+	}
+	console.Play(t, cluster.Options{Relays: 3, Users: append([]string{"alice"}, houses...)}, func(c console.Console) {
+		id := c.Send("film", 10e6, "--to "+strings.Join(houses, ","))
+		c.Shut(c.Relays()...)
+		c.Set(c.Relays()[0], "--monthly-limit 200MB")
+		downloads := 0
+		for downloads < len(houses) && c.Try(houses[downloads], "receive --out ./in --timeout 15s", id).Code == 0 {
+			downloads++
+			ct.Check(c, os.RemoveAll(c.Path("in")))
+		}
+		if now := c.Relay("relay-0"); downloads < 10 || now.Resting+now.Leaving == "" || now.MonthBytes > 200e6 {
+			c.Errorf("after %d downloads it tells %+v", downloads, now)
+		}
 	})
 }
