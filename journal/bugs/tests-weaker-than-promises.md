@@ -26,3 +26,7 @@ Found by a model that read the journal and CI.
 **The last loosened rules.** The lab's checker has its rule for that exit code back, and [the program meets it](edit-in-effect-called-a-failure.md). The release model's nodes sign expiries in the races of loans again; an expiry just doesn't count there as a release.
 The independent checker already failed for a slow list and an unfinished correction. It now also fails for a version with size 0, for a list without any verdict on a sound network, and for a correction that takes over 45 s while only relays fail.
 Three runs of 2,102 commands, at a load of about 300 on 32 cores, broke two of these: two sizes of 0, and two lists that took 17 and 18 s. All 17 corrections were in time. The rule for verdicts never met its case, since some fault was always under way.
+
+**The check after the second group of fixes.** Another model ran 10,136 commands on 378 deliveries under faults, at commit c29c5e3c on an overloaded machine. It saw no lost data, wrong byte, older record or plaintext. But only two of its eleven runs were clean: eight corrections had not ended after 150 s, six lists were late, [one verdict was a false `lost`](silent-relays-give-lost.md), and twice a clock that jumped put `collected` after `signed` in the log.
+
+**Under Wine,** the tests of `internal/files/dest` once passed Go's default limit of ten minutes on busy cores, while still making progress. They now get 25, within the 30 that every long package has.

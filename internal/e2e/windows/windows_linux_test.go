@@ -20,7 +20,7 @@ func TestTheTestsOfFilesPassUnderWine(t *testing.T) {
 		ct.Check(t, filepath.WalkDir("../../"+folder, func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
 	windows := wine.Start(t)
-	log := windows.Go(t, "test", "-exec", "wine", "-tags", "long", "-count", "1", "-p", "2", "-v", "baton/internal/files/...")
+	log := windows.Go(t, "test", "-exec", "wine", "-tags", "long", "-count", "1", "-timeout", "25m", "-p", "2", "-v", "baton/internal/files/...")
 	log += "\n" + windows.Go(t, "test", "-exec", "wine", "-count", "1", "-v", "-run", "EveryDrive|Private", "baton/internal/web", "baton/internal/system/disk")
 	for _, test := range []string{"TestOtherWritersAreLockedOut", "TestWritersAreKeptOutOrElseTheirFileIsReadTwice", "TestBrowseOffersEveryDrive", "TestPrivateModesKeepOthersOut"} { // which only the Windows build has
 		if !strings.Contains(log, "--- PASS: "+test) {
