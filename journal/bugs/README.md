@@ -20,6 +20,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | open | none |
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
+| new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | open; no fix was tried | none |
 | none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | partly mended; open where the folder has no unchanged files, or has lost most of them | each update examines up to 32 more files, and stores their names, sizes and times in its plan |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some parts that 9f0f77b took with `--only` need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |

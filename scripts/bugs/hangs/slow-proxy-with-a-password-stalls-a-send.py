@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Promise (docs/reference.md, Behind a proxy): with a password, a large transfer only "starts more slowly".
+# A slow proxy may cost time, but a send through it ends.
 # No faults. A proxy needs a second for each new tunnel, and the network has 60 relays. Three users each send 10 MB.
 # Right: all hand off within 80 s. CONTROL=1 gives the same proxy no password.
 import atexit, os, select, shutil, socket, socketserver, subprocess, sys, tempfile, threading, time, traceback
