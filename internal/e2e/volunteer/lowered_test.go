@@ -60,21 +60,3 @@ func TestCopiesThatNobodyHasRoomForGoOnCounting(t *testing.T) {
 		}
 	})
 }
-
-func TestOneOfTwoLoweredRelaysTakesTheOnlySpareRoom(t *testing.T) {
-	console.Play(t, cluster.Options{Relays: 4, Records: 1}, func(c console.Console) {
-		lowered, spare := c.Relays()[:2], c.Relays()[3]
-		c.Shut(spare)
-		time.Sleep(3 * time.Minute)
-		id := c.Send("film", 10e6, "--to bob")
-		c.Shut(lowered...)
-		for _, relay := range lowered {
-			c.Do("operator relay set --capacity 2MB --dir", relay.Dir)
-		}
-		c.Restart(lowered[0], lowered[1], spare)
-		c.Await("one is within its capacity", time.Hour, func() bool {
-			return min(c.Relay(lowered[0].Name).Used, c.Relay(lowered[1].Name).Used) <= 2e6
-		})
-		c.Says(c.Do("alice custody", id), "3 copies signed")
-	})
-}

@@ -48,8 +48,7 @@ func (r *relay) othersCouldHold(ctx context.Context, a *statement.Admitted, lots
 	for _, lot := range lots {
 		staying := map[string]bool{}
 		for _, holder := range r.others(found.Of(lot.Index())) {
-			// A holder with no room may be above its capacity too. Of two such, the lower id has the first claim to room.
-			if holder.Relay.Counts() && (holder.Relay.Free > 0 || identity.Compare(r.node.Key.ID(), holder.Relay.ID) < 0) {
+			if holder.Relay.Counts() && holder.Relay.Free > 0 { // a holder with no room may be above its capacity too
 				staying[holder.Relay.Volunteer] = true
 			}
 		}
