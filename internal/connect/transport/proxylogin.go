@@ -17,13 +17,15 @@ import (
 const LoginForm = "http://USER:PASSWORD@HOST:PORT"
 
 // Office accounts lock after about ten failed logins, and baton opens dozens of connections
-// at once. So a password is tried by few connections until the proxy has accepted it, and
-// after a refusal by one at a time, at growing pauses. See journal/proxies.md.
+// at once. A password may lapse at any time, so only a few of them try it, and the others wait
+// for the first acceptance. After a refusal, one tries at a time, at growing pauses. See journal/proxies.md.
 const (
 	// These give seven tries in the first half hour, and two an hour after that.
 	firstLoginPause, longestLoginPause, loginPauseGrowth = 5 * time.Second, 30 * time.Minute, 3
 	// A first try may be for a node that is down, so after trialHeadStart the next goes beside it.
 	maxTrials, trialHeadStart = 3, time.Second
+	// A proxy refuses sooner than it gives up on a node, so a password that has worked waits no longer for a trial.
+	trialPatience = 2 * time.Second
 )
 
 // A login is what this process knows of one account at one proxy.
@@ -31,13 +33,13 @@ type login struct {
 	proxy *url.URL
 
 	mu        sync.Mutex
-	accepted  bool  // ever
+	accepted  int   // how often
 	refusal   error // the last, unless the login has been accepted since
 	refusedAt time.Time
 	pause     time.Duration
 	trials    int // tries under way while the password is in doubt
 	lastTrial time.Time
-	changed   chan struct{} // closed when a trial ends
+	changed   chan struct{} // closed when a trial ends, and at each acceptance
 }
 
 var logins sync.Map // by user, password and address
@@ -52,16 +54,19 @@ func loginAt(proxy *url.URL) *login {
 func (l *login) await(ctx context.Context) (done func(), _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for {
+	for began, before := time.Now(), l.accepted; ; {
+		works, patience := l.accepted > 0 && l.refusal == nil, trialPatience-time.Since(began)
 		var late <-chan time.Time
 		switch headStart := trialHeadStart - time.Since(l.lastTrial); {
-		case l.proxy.User == nil || l.accepted && l.refusal == nil:
+		case l.proxy.User == nil || works && (l.accepted > before || patience <= 0):
 			return func() {}, nil
 		case l.refusal != nil && (l.trials > 0 || time.Since(l.refusedAt) < l.pause):
 			return nil, l.refusal
-		case l.trials == 0 || l.trials < maxTrials && headStart <= 0:
+		case l.trials == 0 || l.trials < maxTrials && (works || headStart <= 0):
 			l.trials, l.lastTrial = l.trials+1, time.Now()
 			return l.endTrial, nil
+		case works:
+			late = time.After(patience)
 		case l.trials < maxTrials:
 			late = time.After(headStart)
 		}
@@ -82,6 +87,11 @@ func (l *login) endTrial() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.trials--
+	l.wake()
+}
+
+// wake has those who wait look again. The caller holds l.mu.
+func (l *login) wake() {
 	close(l.changed)
 	l.changed = make(chan struct{})
 }
@@ -93,7 +103,8 @@ func (l *login) note(asked time.Time, answer *http.Response) error {
 	news := !asked.Before(l.refusedAt) // or else it was under way beside the one that was refused
 	if answer.StatusCode != http.StatusProxyAuthRequired {
 		if news && answer.StatusCode/100 == 2 {
-			l.accepted, l.refusal, l.pause = true, nil, 0
+			l.accepted, l.refusal, l.pause = l.accepted+1, nil, 0
+			l.wake()
 		}
 		return nil
 	}
@@ -115,7 +126,7 @@ func (l *login) explain(header http.Header) error {
 	} else if l.proxy.User == nil {
 		what, hint = "asks for a user name and a password", "set HTTPS_PROXY to "+LoginForm
 	}
-	if l.accepted {
+	if l.accepted > 0 {
 		return fault.WithHint(&ProxyError{text: fmt.Sprintf("the proxy %s now %s (HTTP 407)", l.proxy.Host, what)}, hint)
 	}
 	return fault.WithHint(&ProxyError{fmt.Sprintf("the proxy %s %s (HTTP 407)", l.proxy.Host, what), ErrProxyRefused}, hint)

@@ -127,3 +127,57 @@ func TestWebRequestsSpareARefusedPasswordToo(t *testing.T) {
 		}
 	}
 }
+
+// rush has 60 connections opened at once with a password that has worked. It returns how long the last one took.
+func rush(t *testing.T, answer func(node int) (takes time.Duration, status int)) (failed int64, took time.Duration) {
+	l := newLogin(url.UserPassword("ann", "right"))
+	_ = ask(t.Context(), l, 0, func() int { return http.StatusOK })
+	began := time.Now()
+	var refusals atomic.Int64
+	var callers sync.WaitGroup
+	for node := range 60 {
+		takes, status := answer(node)
+		callers.Go(func() {
+			_ = ask(t.Context(), l, takes, func() int {
+				if status == http.StatusProxyAuthRequired {
+					refusals.Add(1)
+				}
+				return status
+			})
+			if node == 59 {
+				took = time.Since(began)
+			}
+		})
+		synctest.Wait()
+	}
+	callers.Wait()
+	return refusals.Load(), took
+}
+
+func TestARushOfConnectionsSparesAPasswordThatHasLapsed(t *testing.T) {
+	for _, takes := range []time.Duration{time.Millisecond, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			failed, _ := rush(t, func(int) (time.Duration, int) { return takes, http.StatusProxyAuthRequired })
+			if failed < 1 || failed > maxTrials {
+				t.Errorf("%d logins failed, at %s each", failed, takes)
+			}
+		})
+	}
+}
+
+func TestARushOfConnectionsWaitsForOneAnswerAtMost(t *testing.T) {
+	const takes = time.Second
+	for down, want := range map[int]time.Duration{0: 2 * takes, 2: 2 * takes, 59: 3 * takes} {
+		synctest.Test(t, func(t *testing.T) {
+			_, took := rush(t, func(node int) (time.Duration, int) {
+				if node < down {
+					return dialTimeout, http.StatusGatewayTimeout
+				}
+				return takes, http.StatusOK
+			})
+			if took > want {
+				t.Errorf("with %d nodes down a connection took %s, want at most %s", down, took, want)
+			}
+		})
+	}
+}

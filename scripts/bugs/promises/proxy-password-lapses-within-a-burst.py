@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+# Promise (docs/reference.md, Behind a proxy): a refused password is not tried often enough to lock an account.
+# During a send, a proxy drops its tunnels, accepts the password once more, and then refuses it. Right: fewer than ten logins fail. CONTROL=1 only drops the tunnels.
+import atexit, base64, os, re, shutil, socket, subprocess, sys, tempfile, threading, time, traceback
+B, D, CONTROL = os.environ["BATON"], tempfile.mkdtemp(), os.environ.get("CONTROL")
+os.chdir(D)
+ENV = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
+def run(home, *args, **env):
+    return subprocess.run([B, *args], env={**ENV, "BATON_HOME": f"{D}/n/users/{home}", **env}, input="", capture_output=True, text=True)
+def tidy(): run("alice", "dev", "down", "--dir", "n"); shutil.rmtree(D, ignore_errors=True)
+def end(code, text): print(text); sys.exit(code)
+atexit.register(tidy)
+sys.excepthook = lambda *e: (traceback.print_exception(*e), tidy(), os._exit(2))
+def must(*args):
+    done = run(*args)
+    return done.stdout if done.returncode == 0 else end(2, "setup failed: " + done.stderr)
+
+import select, socketserver
+outage, refused, accepted = float("inf"), [], []
+class Proxy(socketserver.BaseRequestHandler):
+    def handle(self):
+        try:
+            (host, port), began = self.request.recv(4096).split()[1].decode().rsplit(":", 1), time.time()
+            if not CONTROL and outage < began and max(accepted) > outage:
+                refused.append(round(began - outage)); time.sleep(0.5)
+                return self.request.sendall(b"HTTP/1.1 407 Login\r\nProxy-Authenticate: Basic\r\n\r\n")
+            accepted.append(began)
+            if began > outage: time.sleep(0.3)
+            with socket.create_connection((host, int(port))) as node:
+                self.request.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+                while not began < outage < time.time():
+                    for side in select.select([node, self.request], [], [], 0.05)[0]:
+                        if not (data := side.recv(1 << 16)): return
+                        (node if side is self.request else self.request).sendall(data)
+        except (OSError, IndexError): pass
+class Server(socketserver.ThreadingTCPServer): daemon_threads, request_queue_size = True, 512
+threading.Thread(target=Server(("127.0.0.1", 3128), Proxy).serve_forever, daemon=True).start()
+must("alice", "dev", "up", "--dir", "n", "--relays", "30")
+open("reel", "wb").write(os.urandom(40_000_000))
+outage = time.time() + 8
+done = run("alice", "send", "reel", "--to", "bob", "--limit", "2MB", "--timeout", "20s", HTTPS_PROXY="http://ann:right@127.0.0.1:3128")
+print(*done.stderr.splitlines()[-2:], f"logins were refused after {refused} s", sep="\n")
+if not refused and not CONTROL: end(2, "the send missed the outage")
+end(int(len(refused) >= 10), f"{len(refused)} logins failed")
