@@ -15,9 +15,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | open. One cause is mended, which makes such lists about a fifth shorter | a client keeps up to 64 listed records in memory until their next read |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
-| E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | open: the fix was undone | none |
+| E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | partly: a password that lapses within one round trip of a burst's start, or is refused only after 2 s, still fails for the whole burst | behind a proxy with a password, a connection that finds three others being opened waits for one acceptance, and at most 2 s |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and one of the two old failures is still unexplained | 18 MB of stored networks, and more minutes of CI |
-| new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | open | none |
+| new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | mended | downloads through it can spend two days' share of its month at once, and it then takes no lots for up to two days |
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
 | new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | open; no fix was tried | none |

@@ -59,7 +59,15 @@ func newThrottle(limit int64) throttle {
 		return throttle{}
 	}
 	turn := int(min(max(limit/turnsPerSecond, 2*expressBytes), batchBytes))
-	return throttle{rate.NewLimiter(rate.Limit(limit), max(turn, int(limit/burstsPerSecond))), turn}
+	return throttle{rate.NewLimiter(rate.Limit(limit), burstBytes(limit, turn)), turn}
+}
+
+func burstBytes(limit int64, turn int) int { return max(turn, int(limit/burstsPerSecond)) }
+
+// setLimit changes a limit that t has. Its turns keep their size.
+func (t throttle) setLimit(limit int64) {
+	t.limiter.SetLimit(rate.Limit(limit))
+	t.limiter.SetBurst(burstBytes(limit, t.turnBytes))
 }
 
 func (t throttle) limit() float64 {

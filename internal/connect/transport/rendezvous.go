@@ -52,6 +52,9 @@ func NewRendezvous(self identity.ID, client *Client, spliceRate int64) *Rendezvo
 	return client.rendezvous
 }
 
+// SetSpliceRate changes the rate that [NewRendezvous] was given.
+func (b *Rendezvous) SetSpliceRate(rate int64) { b.splices.throttle.setLimit(rate) }
+
 // SetReachable says whether the roster lists this relay where others can call it back.
 func (b *Rendezvous) SetReachable(reachable bool) { b.reachable.Store(reachable) }
 

@@ -27,6 +27,16 @@ import (
 // splicePart says that splices take at most one part in this many of a middle relay's uplink.
 const splicePart = 2
 
+// spareSeconds is the least time in which splices move a relay's spare bytes, so that it can slow them before those run out.
+const spareSeconds = 60
+
+// spliceRate returns the bytes a second that a relay may pass on. With no traffic to spare, it goes by the uplink that
+// it can keep up all month.
+func spliceRate(node *nodedir.Node, spare int64) int64 {
+	uplink := max(min(node.Relay.Rate(), spare/spareSeconds), node.Relay.DeclaredUplink())
+	return max(uplink/splicePart, 1)
+}
+
 // A Service finds out how its relay can be called, and switches to another way when that changes.
 type Service struct {
 	// Rendezvous is for the relay's server.
@@ -51,7 +61,7 @@ type Service struct {
 // New returns a relay's service, and lets outbound-only relays call client back. Call it before any request.
 func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, mayPunch punch.Admit, log *slog.Logger) *Service {
 	s := &Service{
-		Rendezvous: transport.NewRendezvous(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
+		Rendezvous: transport.NewRendezvous(node.Key.ID(), client, spliceRate(node, 0)),
 		node:       node, line: client.Line(), follower: follower, log: log,
 		middle: newMiddle(node.Network, follower.Roster, newConfirmer(node.Network, client).confirm), news: wait.NewSignal(),
 		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
@@ -61,6 +71,9 @@ func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower
 	s.punches = newPunches(client, punch.Config{Network: node.Network, Admit: mayPunch, Punch: s.Rendezvous.AnswerPunch, Listens: !node.Relay.OutboundOnly})
 	return s
 }
+
+// SetSpare says how many bytes of its traffic the relay can spare just now.
+func (s *Service) SetSpare(bytes int64) { s.Rendezvous.SetSpliceRate(spliceRate(s.node, bytes)) }
 
 // Mount serves outbound-only relays on mux, and those who would punch a hole to this one.
 func (s *Service) Mount(mux *http.ServeMux) {

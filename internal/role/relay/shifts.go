@@ -113,6 +113,7 @@ func (r *relay) judge() error {
 		return nil
 	}
 	r.allowanceStatus.Store(&allowanceStatus)
+	r.reach.SetSpare(allowanceStatus.Intake)
 	switch allowanceStatus.State {
 	case allowance.Resting:
 		return errShiftOver
