@@ -73,13 +73,13 @@ groups:
         annotations:
           summary: Senders have been waiting for room for an hour.
       - alert: BatonRecordNodeDown
-        expr: up{job="baton-record"} == 0 or baton_record_ready == 0
+        expr: up{job="baton-record"} == 0 or baton_record_ready == 0 or baton_healthy{job="baton-record"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The record node {{ $labels.instance }} does not answer, can't write, or is not reached by the others. `baton network status` says why."
       - alert: BatonNoQuorum
-        expr: (sum(baton_record_ready) or vector(0)) < (max(baton_record_quorum) or vector(1))
+        expr: (sum(baton_record_ready unless baton_healthy == 0) or vector(0)) < (max(baton_record_quorum) or vector(1))
         for: 1m
         labels: {severity: page}
         annotations:
@@ -99,7 +99,7 @@ groups:
         annotations:
           summary: "The record nodes don't list {{ $labels.instance }}. `baton doctor` says why."
       - alert: BatonRelayDisk
-        expr: baton_relay_disk_ok == 0 or increase(baton_relay_lost_lots_total[1h]) > 0
+        expr: baton_relay_disk_ok == 0 or baton_relay_missing_lots > 0 or increase(baton_relay_lost_lots_total[1h]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -178,6 +178,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | none; found after the list at 9f0f77b | [An open file made a stopped update's rerun ignore its timeout](held-file-hung-a-rerun.md) | mended | none |
 | none; found after the list at 9f0f77b | [Going back to the first version destroyed an edited file](going-back-destroyed-an-edit.md) | mended | once a first version is replaced, repairing any copy of it needs `--replace`. Going back past a missed version reads all file lists in the home. Receiving a later version syncs one more small note |
 | none; found after the list at 9f0f77b | [The rerun of an update took nothing back when a move failed](failed-rerun-took-nothing-back.md) | mended | if the delivery has ended, a passing failure in the rerun leaves the earlier version for good |
+| new | [No alert fired for shut record nodes, or for lots that were missing at a start](alerts-missed-shut-nodes-and-missing-lots.md) | mended | operators must install the rules again |
+| new | [A record node whose store was gone counted as up until somebody wrote](record-node-without-a-store-was-up.md) | mended | a record node reads its store's marker whenever it judges its own state |
+| new | [A hung store hung the relay's commands and its health check](hung-store-hung-the-commands.md) | mended | a disk that needs over 4 s to show a small file is reported as not answering |
 
 ## Before commit 9f0f77b
 

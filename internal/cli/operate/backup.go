@@ -174,6 +174,10 @@ func readBackup(backup string, patterns []string) (_ map[string][]byte, apart bo
 
 func (f *folder) backupCommand() *cobra.Command {
 	return backupCommand(nodeFiles, func() (string, bool, error) {
+		if node, err := nodedir.Inspect(f.dir); err == nil && errors.Is(node.AskStore(node.CheckStore), nodedir.ErrStoreHangs) {
+			_, err := f.inspect()
+			return f.dir, true, err
+		}
 		if err := f.actAsNode(); err != nil {
 			return "", false, err
 		}

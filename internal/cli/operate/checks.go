@@ -210,7 +210,7 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	if node.Role == nodedir.Relay && !running { // a running relay reports on its own store
 		check = func() error { return relay.CheckStore(node) }
 	}
-	if err := check(); err != nil {
+	if err := node.AskStore(check); err != nil {
 		return failed("disk", err)
 	}
 	if err := disk.CheckInodes(node.DataDir()); err != nil {

@@ -91,7 +91,7 @@ func (d *daemon) serveMetrics(ctx context.Context, listener net.Listener, node *
 		} else if !d.ready.Load() {
 			return errors.New("starting")
 		}
-		if err := node.CheckStore(); err != nil {
+		if err := node.AskStore(node.CheckStore); err != nil {
 			return err
 		}
 		return health(ctx)

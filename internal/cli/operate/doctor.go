@@ -106,6 +106,9 @@ func examineNode(ctx context.Context, dir string) []finding {
 	} else {
 		findings = append(findings, finding{"process", problem, "the node is not running", fmt.Sprintf("baton %s run --dir %s", node.Role, node.Dir)})
 	}
+	if err := node.AskStore(node.CheckStore); errors.Is(err, nodedir.ErrStoreHangs) { // the other checks read it too
+		return append(findings, failed("disk", err))
+	}
 	if node.Network == nil {
 		return append(findings, finding{"record nodes", problem, "this node has no network yet", "run it with --network FILE"}, checkStore(ctx, node, false))
 	}

@@ -43,3 +43,21 @@ func TestAnAlertSeesTheMissingDiskOfARelayAtRest(t *testing.T) {
 	awaitPage(t, relay, "/metrics", http.StatusOK, "baton_healthy 0\n")
 	wantAlertOn(t, "baton_healthy")
 }
+
+func TestAlertsReadARecordNodesHealthAndARelaysMissingLots(t *testing.T) {
+	wantAlertOn(t, `baton_healthy\{job="baton-record"\}`)
+	wantAlertOn(t, "baton_healthy.*baton_record_quorum")
+	wantAlertOn(t, "baton_relay_missing_lots")
+}
+
+func TestARecordNodeIsNotReadyOnceItsStoreIsGone(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1})
+	await := watchMetrics(t, c.Records()[0])
+	await("/metrics", "baton_record_ready 1")
+	store := filepath.Join(c.Records()[0].Dir, "store")
+	ct.Check(t, os.Rename(store, store+".away"))
+	await("/metrics", "baton_record_ready 0")
+	ct.Check(t, os.Rename(store+".away", store))
+	await("/metrics", "baton_record_ready 1")
+}

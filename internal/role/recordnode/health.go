@@ -45,6 +45,9 @@ func (n *node) trouble() error {
 	if began := n.store.health.began.Load(); began != nil && time.Since(*began) > stalledAfter {
 		return fmt.Errorf("its disk has not finished a write for %s", time.Since(*began).Round(time.Second))
 	}
+	if err := n.dir.AskStore(n.store.present); err != nil {
+		return err
+	}
 	if free, err := disk.Free(n.dir.StoreDir); err == nil && free < commitRoom {
 		return errors.New("its disk is full")
 	}

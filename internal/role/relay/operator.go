@@ -38,7 +38,7 @@ func (r *relay) serveStatus(ctx context.Context, from identity.ID, _ wire.None) 
 	}
 	transport.Waive(ctx) // or a drain that waits would use the monthly limit up
 	status := r.status()
-	if err := r.checkSameDisk(); err != nil {
+	if err := r.node.AskStore(r.checkSameDisk); err != nil {
 		status.Trouble, status.Free = err.Error(), 0
 	}
 	return status, nil

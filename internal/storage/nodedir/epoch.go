@@ -50,6 +50,11 @@ func (n *Node) read(path string) *signed.Message {
 	if err != nil {
 		return nil
 	}
+	return n.adopt(data)
+}
+
+// adopt is [Node.read] for a file's bytes.
+func (n *Node) adopt(data []byte) *signed.Message {
 	given, draft, err := network.ParseWithDraft(data)
 	if err != nil || n.Network.Follow(given.EpochCertificates(epoch.First)...) != nil || given.Hash() != n.Network.Newest().Hash() {
 		return nil
@@ -58,8 +63,12 @@ func (n *Node) read(path string) *signed.Message {
 }
 
 // recall takes up the epochs that only the store has.
-func (n *Node) recall() {
-	n.read(n.places(networkFile)[1])
+func (n *Node) recall(ask storeAsker) {
+	var data []byte
+	path := n.places(networkFile)[1]
+	if ask(n, func() (err error) { data, err = disk.ReadFile(path); return err }) == nil {
+		n.adopt(data)
+	}
 	n.Network = n.Network.Newest()
 }
 

@@ -118,7 +118,7 @@ func (n *Node) NetworkPath() string { return identityPath(n.Dir, networkFile) }
 // Open reads the node in dir and locks it against a second process. If the
 // store's marker is missing, it fails with [ErrNoStore] and creates nothing.
 func Open(dir string) (*Node, error) {
-	n, err := Inspect(dir)
+	n, err := inspect(dir, awaitStore)
 	if err != nil {
 		return nil, err
 	}
@@ -132,8 +132,10 @@ func Open(dir string) (*Node, error) {
 }
 
 // Inspect reads the node in dir, which may be running. It takes no lock and
-// does not look at the store.
-func Inspect(dir string) (*Node, error) {
+// needs no store.
+func Inspect(dir string) (*Node, error) { return inspect(dir, (*Node).AskStore) }
+
+func inspect(dir string, ask storeAsker) (*Node, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -145,7 +147,7 @@ func Inspect(dir string) (*Node, error) {
 	}
 	var n *Node
 	if err == nil {
-		n, err = load(dir, data)
+		n, err = load(dir, data, ask)
 	}
 	if err != nil {
 		return nil, fault.Local.Errorf("read the node in %s: %w", dir, err)
@@ -160,7 +162,7 @@ func HasLostSettings(dir string) bool {
 	return keyErr == nil && err != nil
 }
 
-func load(dir string, data []byte) (*Node, error) {
+func load(dir string, data []byte, ask storeAsker) (*Node, error) {
 	var s settings
 	if err := json.Unmarshal(data, &s); err != nil {
 		return nil, fmt.Errorf("%s: %w", settingsFile, err)
@@ -187,7 +189,7 @@ func load(dir string, data []byte) (*Node, error) {
 	if n.Network, err = network.Parse(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", networkFile, err)
 	}
-	n.recall()
+	n.recall(ask)
 	return n, n.validate()
 }
 
