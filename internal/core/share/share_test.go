@@ -226,3 +226,19 @@ func TestOneSendersWholeLotsLeaveSlotsForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestManySendersWholeLotsLeaveSlotsForANewcomer(t *testing.T) {
+	for _, bytes := range []int64{10, 8e12} { // the first runs out of slots, the second of rows
+		s := share.NewSpace(1<<50, 1<<50, share.Crowd{Volunteers: 3}, nil)
+		for from := range hostile + 1 {
+			o, got := planned(t, from, 3, bytes), 0
+			for s.Reserve(delivery.ID{byte(from), byte(got), byte(got >> 8)}, o, 0, func(delivery.ID) int { return 0 }) == nil {
+				got++
+			}
+			if got == 0 {
+				t.Errorf("beside %d senders' deliveries of %d bytes, another gets no lot", from, bytes)
+				break
+			}
+		}
+	}
+}

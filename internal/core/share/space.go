@@ -21,10 +21,6 @@ const (
 // Admission leaves more than that over the whole network.
 const repairSpacePart = 20
 
-// newcomersPart is the part of the senders' slots and rows that no single invite may take. A whole lot that waits
-// for the disk can't be evicted, so on a slow disk one invite could otherwise shut all others out.
-const newcomersPart = 64
-
 // The reasons to refuse.
 var (
 	ErrFull = errors.New("no space")
@@ -45,8 +41,8 @@ func (h *Holding) unsigned() int64 { return h.Bytes / int64(max(h.Lots, 1)) * in
 
 // A Space decides on senders' reservations at one relay, as it is at one moment.
 //
-// The slots and rows of unsigned lots can be taken back, so one invite may use nearly all
-// that senders have until another wants some. Then whoever has most gives way.
+// The slots and rows of unsigned lots are shared as a [Pool] is, because a whole lot that waits for the disk can't be
+// evicted. Other lots can, so when an invite finds no room, whoever has most gives way.
 type Space struct {
 	capacity, free   int64
 	crowd            Crowd
@@ -132,10 +128,8 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 		return fmt.Errorf("%w: the sender has its share of the relay's lots", ErrFull)
 	case in.unsigned+bytes > s.crowd.mostUnsigned(o):
 		return ErrBusy
-	case int64(in.load(1, rows)) > forUsers(MaxFillingRows-MaxFillingRows/newcomersPart):
-		return ErrBusy
 	}
-	for int64(s.filling) >= forUsers(MaxFillingLots) || int64(s.rows+rows) > forUsers(MaxFillingRows) {
+	for !s.mayFill(in, rows) {
 		if !s.makeWay(in.load(1, rows), evict) {
 			return ErrBusy
 		}
@@ -143,6 +137,12 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 	s.free -= bytes
 	s.add(Holding{Delivery: id, Sender: o.Sender, Bytes: bytes, Lots: 1, Filling: 1, Rows: rows})
 	return nil
+}
+
+// mayFill reports whether in may have one more unsigned lot, of so many rows.
+func (s *Space) mayFill(in *invite, rows int) bool {
+	return fits(forUsers(MaxFillingLots), int64(s.filling), int64(in.filling), 1) &&
+		fits(forUsers(MaxFillingRows), int64(s.rows), int64(in.rows), int64(rows))
 }
 
 // makeWay evicts a lot of the invite that has most, if that invite then still has at least load. So two invites
