@@ -181,6 +181,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [No alert fired for shut record nodes, or for lots that were missing at a start](alerts-missed-shut-nodes-and-missing-lots.md) | mended | operators must install the rules again |
 | new | [A record node whose store was gone counted as up until somebody wrote](record-node-without-a-store-was-up.md) | mended | a record node reads its store's marker whenever it judges its own state |
 | new | [A hung store hung the relay's commands and its health check](hung-store-hung-the-commands.md) | mended | a disk that needs over 4 s to show a small file is reported as not answering |
+| new | [A mount point that `/etc/fstab` named through a symlink guarded nothing](fstab-symlink-guarded-nothing.md) | mended | none |
+| new; caused by a fix | [A failed `network invite` used up an invite key's places](failed-invite-used-up-places.md) | mended | a small file for each failed invite; a copy of the folder still skips those places |
+| new | [A relay takes the store that it emptied itself for an unmounted one](emptied-store-taken-for-unmounted.md) | open; no fix was tried | none |
 
 ## Before commit 9f0f77b
 

@@ -1,6 +1,8 @@
 package volunteer
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -73,6 +75,29 @@ func TestAMarkClosesNoUnmarkedInvite(t *testing.T) {
 		ct.Check(c, err)
 		c.Do("operator network invite --dir ./guild --relay solo")
 		joinAsRelay(c, unmarked.String()).Kill()
+	})
+}
+
+func TestAFailedInviteUsesUpNoPlaces(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		allowGuild(c, "./guild", 1, "--count 20")
+		moveStores := func(from, to string) {
+			for _, node := range c.Records()[:2] {
+				ct.Check(c, os.Rename(filepath.Join(node.Dir, from), filepath.Join(node.Dir, to)))
+			}
+		}
+		const invite = "operator network invite --dir ./guild --volunteers club --count"
+		c.Do(invite, "1")
+		moveStores("store", "away")
+		ct.Fails(c, c.Try(invite, "15"), 75)
+		ct.Fails(c, c.Try(invite, "12"), 75)
+		moveStores("away", "store")
+		time.Sleep(time.Minute)
+		for first, turn := 1, 0; turn < 3; turn++ {
+			count := []int{4, 11, 4}[turn]
+			console.Equal(c, "the seats before the new invite", console.Last[struct{ First int }](c, invite, strconv.Itoa(count)).First, first)
+			first += count
+		}
 	})
 }
 

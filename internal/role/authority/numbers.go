@@ -8,9 +8,11 @@ package authority
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"baton/internal/connect/transport"
@@ -47,7 +49,7 @@ func (a *Authority) InviteNumbered(ctx context.Context, terms network.Invite, na
 	records := quorum.New(a.Network, a.Key, client)
 	var seats numbering
 	if named {
-		seats, err = numberingOfKey(ctx, records, inviter, terms.First)
+		seats, err = a.numberingOfKey(ctx, records, inviter, terms.First)
 	} else {
 		seats, err = a.numberingOfGroup(ctx, records, name)
 	}
@@ -87,9 +89,9 @@ type numbering struct {
 }
 
 // numberingOfKey is for an invite key whose notes end before the seat next.
-func numberingOfKey(ctx context.Context, records *quorum.Client, inviter network.Inviter, next int) (numbering, error) {
+func (a *Authority) numberingOfKey(ctx context.Context, records *quorum.Client, inviter network.Inviter, next int) (numbering, error) {
 	for first := next; first < inviter.Count; first += wire.SeatWindow {
-		given, err := afterGiven(ctx, records, inviter, first)
+		given, err := a.afterGiven(ctx, records, inviter, first)
 		if errors.Is(err, quorum.ErrRefused) {
 			return numbering{}, fault.Usage.Errorf("the invite key %q can't invite: %w", inviter.Name, err)
 		} else if err != nil {
@@ -97,16 +99,31 @@ func numberingOfKey(ctx context.Context, records *quorum.Client, inviter network
 		}
 		next = max(next, given)
 	}
-	return numbering{next, func(last int) error { return records.WithdrawSeat(ctx, inviter.Serial, network.Given(last)) }}, nil
+	return numbering{next, func(last int) error {
+		note := a.idleMarkPath(inviter.Serial.Seat(network.Given(last)))
+		if err := a.writePlace(note); err != nil {
+			return err
+		}
+		if err := records.WithdrawSeat(ctx, inviter.Serial, network.Given(last)); err != nil {
+			return err
+		}
+		return fault.Local.Wrap(os.Remove(note))
+	}}, nil
 }
 
-// afterGiven is like [afterMarks], and also counts the seats that are taken or closed, since earlier releases set no marks.
-func afterGiven(ctx context.Context, records *quorum.Client, inviter network.Inviter, first int) (int, error) {
-	next, err := afterMarks(ctx, records, inviter.Serial, first, network.Given)
+// idleMarkPath returns the note that a mark stands for no invite. A mark that failed may have reached some nodes, and
+// would waste the key's places. Only the folder that made the note believes it.
+func (a *Authority) idleMarkPath(mark network.Serial) string {
+	return filepath.Join(a.Dir, invitesDir, hex.EncodeToString(mark[:])+".idle")
+}
+
+// afterGiven is like [Authority.afterMarks], and also counts the seats that are taken or closed, since earlier releases set no marks.
+func (a *Authority) afterGiven(ctx context.Context, records *quorum.Client, inviter network.Inviter, first int) (int, error) {
+	next, err := a.afterMarks(ctx, records, inviter.Serial, first, network.Given)
 	if err != nil {
 		return 0, err
 	}
-	closed, err := afterMarks(ctx, records, inviter.Serial, first, network.Whole)
+	closed, err := a.afterMarks(ctx, records, inviter.Serial, first, network.Whole)
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +157,7 @@ func (a *Authority) numberingOfGroup(ctx context.Context, records *quorum.Client
 	hash := digest.Sum("group", []byte(group))
 	family, marked := network.Serial(hash[:len(network.Serial{})]), 0
 	for {
-		next, err := afterMarks(ctx, records, family, marked, network.Given)
+		next, err := a.afterMarks(ctx, records, family, marked, network.Given)
 		if err != nil {
 			return numbering{}, err
 		} else if next <= marked {
@@ -176,14 +193,16 @@ func (a *Authority) afterNotes(group string) (next int, _ error) {
 }
 
 // afterMarks returns the seat after the last mark in the [wire.SeatWindow] that begins at first, or 0 if it has none.
-func afterMarks(ctx context.Context, records *quorum.Client, family network.Serial, first int, index func(int) int) (next int, _ error) {
+func (a *Authority) afterMarks(ctx context.Context, records *quorum.Client, family network.Serial, first int, index func(int) int) (next int, _ error) {
 	serials := make([]network.Serial, wire.SeatWindow)
 	for i := range serials {
 		serials[i] = family.Seat(index(first + i))
 	}
 	marks, err := records.JoinedBy(ctx, serials)
 	for _, mark := range marks {
-		next = max(next, first+slices.Index(serials, mark.Serial)+1)
+		if !a.hasPlace(a.idleMarkPath(mark.Serial)) {
+			next = max(next, first+slices.Index(serials, mark.Serial)+1)
+		}
 	}
 	progress.From(ctx).Advance(0)
 	return next, err

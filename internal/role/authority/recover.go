@@ -135,17 +135,23 @@ func (a *Authority) place() []byte {
 	return []byte(host + ":" + path)
 }
 
-func (a *Authority) markOriginal() error {
-	if err := disk.MkdirAll(filepath.Dir(a.originPath()), 0o700); err != nil {
+func (a *Authority) markOriginal() error { return a.writePlace(a.originPath()) }
+
+// writePlace notes in a file where the folder is.
+func (a *Authority) writePlace(path string) error {
+	if err := disk.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	return fault.Local.Wrap(disk.WriteFile(a.originPath(), a.place(), 0o600))
+	return fault.Local.Wrap(disk.WriteFile(path, a.place(), 0o600))
 }
 
 // isOriginal reports whether the folder is the one that the network was made in. Any other
 // may lack the note of an invite that is spent only later.
-func (a *Authority) isOriginal() bool {
-	origin, _ := disk.ReadFile(a.originPath())
+func (a *Authority) isOriginal() bool { return a.hasPlace(a.originPath()) }
+
+// hasPlace reports whether [Authority.writePlace] has written a file where the folder is now.
+func (a *Authority) hasPlace(path string) bool {
+	origin, _ := disk.ReadFile(path)
 	return len(origin) > 0 && bytes.Equal(origin, a.place())
 }
 

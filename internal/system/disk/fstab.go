@@ -30,10 +30,23 @@ func mountPoints(table string) map[string]bool {
 	listed := map[string]bool{}
 	for line := range strings.Lines(table) {
 		if fields := strings.Fields(line); len(fields) >= 2 && !strings.HasPrefix(fields[0], "#") {
-			listed[filepath.Clean(fstabEscapes.Replace(fields[1]))] = len(fields) < 4 || !slices.Contains(strings.Split(fields[3], ","), "noauto")
+			listed[realMountPoint(filepath.Clean(fstabEscapes.Replace(fields[1])))] = len(fields) < 4 || !slices.Contains(strings.Split(fields[3], ","), "noauto")
 		}
 	}
 	return listed
+}
+
+// realMountPoint follows the symlinks in a path, as mount(8) does. It asks nothing of a drive that the path names
+// directly, since that may be a share that hangs.
+func realMountPoint(path string) string {
+	folder, name := filepath.Split(path)
+	if _, err := os.Readlink(path); err == nil {
+		folder, name = path, ""
+	}
+	if resolved, err := filepath.EvalSymlinks(folder); err == nil && filepath.IsAbs(path) {
+		return filepath.Join(resolved, name)
+	}
+	return path
 }
 
 func awaited(table string) func(folder string) bool {

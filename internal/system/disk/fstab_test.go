@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,5 +22,18 @@ func TestOnlyAnEmptyMountPointOfTheTableAwaitsADrive(t *testing.T) {
 	}
 	if awaited(table)(filepath.Join(top, "used")) {
 		t.Error("a folder that is in use awaits a drive")
+	}
+}
+
+func TestTheTableMayNameAMountPointThroughSymlinks(t *testing.T) {
+	top, _ := filepath.EvalSymlinks(t.TempDir())
+	raid := filepath.Join(top, "raid")
+	if err := errors.Join(os.Mkdir(raid, 0o700), os.Symlink(top, top+"/mnt"), os.Symlink("raid", top+"/big")); err != nil {
+		t.Fatal(err)
+	}
+	for _, listed := range []string{"/mnt/raid", "/big", "/mnt/big/"} {
+		if !awaited("LABEL=raid " + top + listed + " xfs")(raid) {
+			t.Errorf("as %s, the folder awaits no drive", listed)
+		}
 	}
 }
