@@ -1,6 +1,7 @@
 package dest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,6 +33,7 @@ const (
 	planName     = "plan"     // an update has begun to move files: see plan.go
 	donePlanName = "done"     // the same file, once all have moved
 	asideFolder  = "aside"    // what an update has replaced or cut so far
+	markerNote   = "marker"   // the path of an update's marker: see marker.go
 	draftSuffix  = ".new"     // of a mark that is being written
 )
 
@@ -138,7 +140,7 @@ func (a *area) enter() error {
 		return err
 	}
 	for name, kind := range map[string]fs.FileMode{
-		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, unsyncedMark: 0, planName: 0, donePlanName: 0,
+		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, unsyncedMark: 0, planName: 0, donePlanName: 0, markerNote: 0,
 		asideFolder: fs.ModeDir, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
 	} {
 		if info, err := a.own.Lstat(name); err == nil && info.Mode().Type() != kind {
@@ -217,6 +219,16 @@ func (a *area) mark(name string) error {
 		err = a.install(draft, name)
 	}
 	return tree.Failure("write", a.path(name), err)
+}
+
+// keep writes a file of the area, durably and in one step.
+func (a *area) keep(name string, data []byte) error {
+	draft := name + draftSuffix
+	if err := cmp.Or(a.own.RemoveAll(draft), a.own.WriteFile(draft, data, 0o600), a.volume.syncFile(a.own, draft)); err != nil {
+		_ = a.own.Remove(draft) // it only takes room
+		return err
+	}
+	return a.install(draft, name)
 }
 
 // install renames a file of the area, durably.

@@ -307,7 +307,7 @@ func (d *Dest) abandon() {
 	if d.area.closed() {
 		return
 	}
-	if marked, err := d.area.has(readyMark, sealedMark, planName, donePlanName); !marked && err == nil {
+	if marked, err := d.area.has(readyMark, sealedMark, planName, donePlanName, markerNote); !marked && err == nil {
 		_ = d.area.remove() // at worst an empty hidden folder stays
 	}
 	d.area.close()

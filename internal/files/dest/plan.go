@@ -30,8 +30,7 @@ type updatePlan struct {
 	Since   delivery.ID  `cbor:"2,keyasint"` // the version from which the changes are counted
 	Cuts    []step       `cbor:"3,keyasint"`
 	Moves   []step       `cbor:"4,keyasint"`
-	Folders []storedName `cbor:"5,keyasint"`           // those that are cut, each before what is in it
-	Kept    []item       `cbor:"6,keyasint,omitempty"` // some files that no step touches, by which the tree is known again
+	Folders []storedName `cbor:"5,keyasint"` // those that are cut, each before what is in it
 }
 
 // A storedName is a path in the destination, with slashes. It need not be text.
@@ -90,18 +89,19 @@ func (u *updater) staged(name storedName) string {
 func (u *updater) aside(n int) string           { return u.inner(filepath.Join(asideFolder, strconv.Itoa(n))) }
 func (u *updater) shown(name storedName) string { return filepath.Join(u.dirPath, name.local()) }
 
-// store makes the plan durable.
+// store marks the tree, and makes the plan durable.
 func (u *updater) store() error {
-	const draft = planName + draftSuffix
-	if err := u.clear(asideFolder, draft); err != nil {
+	if err := u.clear(asideFolder); err != nil {
 		return err
+	} else if err := u.volume.mkdir(u.own, asideFolder, 0o700); err != nil {
+		return tree.Failure("create", u.path(asideFolder), err)
 	}
-	err := cmp.Or(u.volume.mkdir(u.own, asideFolder, 0o700), u.own.WriteFile(draft, codec.Encode(u.plan), 0o600), u.volume.syncFile(u.own, draft))
+	err := u.markTree()
 	if err == nil {
-		err = u.install(draft, planName)
+		err = tree.Failure("write", u.path(planName), u.keep(planName, codec.Encode(u.plan)))
 	}
 	if err != nil {
-		return errors.Join(tree.Failure("write", u.path(planName), err), u.clear(planName, draft))
+		return errors.Join(err, u.clear(planName), u.unmarkTree())
 	}
 	return nil
 }
@@ -205,7 +205,10 @@ func (u *updater) drop() error {
 	if err := u.clear(sealedMark, planName); err != nil {
 		return err
 	}
-	return tree.Failure("sync", u.path(""), u.volume.syncFolder(u.dir, u.name))
+	if err := u.volume.syncFolder(u.dir, u.name); err != nil {
+		return tree.Failure("sync", u.path(""), err)
+	}
+	return u.unmarkTree()
 }
 
 // conclude follows the last step. It makes the steps durable, and only then deletes what they have set aside.
@@ -223,9 +226,9 @@ func (u *updater) conclude(ctx context.Context) error {
 		return err
 	}
 	if err := u.install(planName, donePlanName); err != nil {
-		return tree.Failure("write", u.path(donePlanName), err)
+		return errors.Join(tree.Failure("write", u.path(donePlanName), err), u.unmarkTree())
 	}
-	return u.clear(asideFolder)
+	return cmp.Or(u.unmarkTree(), u.clear(asideFolder))
 }
 
 // syncSteps syncs the folders at both ends of each move, and the folders that have moved.
@@ -240,6 +243,10 @@ func (u *updater) syncSteps(ctx context.Context) error {
 	for _, folder := range u.plan.Folders {
 		touched[filepath.Dir(folder.local())] = true
 	}
+	return u.syncFolders(ctx, touched)
+}
+
+func (u *updater) syncFolders(ctx context.Context, touched map[string]bool) error {
 	folders := slices.Sorted(maps.Keys(touched))
 	return tree.Each(ctx, len(folders), func(at int) error {
 		if err := u.volume.syncFolder(u.dir, folders[at]); !errors.Is(err, fs.ErrNotExist) {

@@ -5,6 +5,7 @@ package dest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -21,15 +22,12 @@ func (u *updater) isTurnedBack(ctx context.Context) bool {
 	if u.lacksMoved() {
 		return true
 	}
-	begun := false
 	for n, s := range u.steps {
 		if u.hasMoved(n) && u.holdsOld(ctx, s) {
 			return true
 		}
-		aside, _ := u.exists(u.aside(n)) // the step itself says what is wrong
-		begun = begun || aside
 	}
-	return begun && !slices.ContainsFunc(u.steps, func(s step) bool { return s.Old != nil && !u.holdsOld(ctx, s) })
+	return len(u.stepsAside()) > 0 && !slices.ContainsFunc(u.steps, func(s step) bool { return s.Old != nil && !u.holdsOld(ctx, s) })
 }
 
 // lacksMoved reports whether anything that has left the stage is missing from its place.
@@ -70,22 +68,58 @@ func (u *updater) retreat(ctx context.Context, warn *warner) error {
 		return err
 	}
 	warn.once("an update of this had been stopped halfway, and was taken back, since files have been restored or removed meanwhile", u.shown(u.plan.Top))
+	return u.giveUp(ctx, warn)
+}
+
+// stepsAside returns the steps whose old file may be waiting in the area.
+func (u *updater) stepsAside() (steps []int) {
+	for n := range u.steps {
+		if aside, err := u.exists(u.aside(n)); aside || err != nil {
+			steps = append(steps, n)
+		}
+	}
+	return steps
+}
+
+// giveUp drops a plan that has not been carried out. The user gave up the old files only for the new version, so
+// those that are not in their places again go into a folder that the user can see.
+func (u *updater) giveUp(ctx context.Context, warn *warner) error {
+	rescued, touched := "baton-old-files-"+rand.Text()[:8], map[string]bool{}
+	for _, n := range u.stepsAside() {
+		s := u.steps[n]
+		if u.holdsOld(ctx, s) {
+			continue
+		}
+		to := filepath.Join(rescued, s.Name.local())
+		if err := u.moveTo(ctx, s, u.aside(n), to); err != nil {
+			return fault.Local.Wrap(moveFailure(u.volume, "restore", u.shown(storeName(to)), err))
+		}
+		warn.once("this has the old files that a stopped update could not put back", u.shown(storeName(rescued)))
+		for touched[u.inner(asideFolder)] = true; to != "."; to = filepath.Dir(to) {
+			touched[filepath.Dir(to)] = true
+		}
+	}
+	if err := u.syncFolders(ctx, touched); err != nil {
+		return err
+	}
 	return u.drop()
+}
+
+// moveTo renames a file of step s, and makes the folders above its new name.
+func (u *updater) moveTo(ctx context.Context, s step, from, to string) error {
+	if err := u.dir.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+		return err
+	}
+	return u.rename(ctx, s, from, to)
 }
 
 // takeBack returns the new files of step n to the stage if they are unchanged, and the old ones to a name that is free.
 func (u *updater) takeBack(ctx context.Context, n int) error {
 	s := u.steps[n]
-	move := func(from, to string) error {
-		if err := u.dir.MkdirAll(filepath.Dir(to), 0o777); err != nil {
-			return err
-		}
-		return u.rename(ctx, s, from, to)
-	}
 	if u.hasMoved(n) {
 		ours, err := u.holds(ctx, storedName.local, byBytes, s.New)
 		if ours {
-			err = move(s.Name.local(), u.staged(s.Name))
+			err = u.moveTo(ctx, s, s.Name.local(), u.staged(s.Name))
 		} else if err == nil && len(s.New) > 1 {
 			err = u.removeUnchanged(ctx, s.New)
 		}
@@ -98,7 +132,7 @@ func (u *updater) takeBack(ctx context.Context, n int) error {
 	} else if aside, err := u.exists(u.aside(n)); !aside {
 		return err
 	}
-	return move(u.aside(n), s.Name.local())
+	return u.moveTo(ctx, s, u.aside(n), s.Name.local())
 }
 
 // removeUnchanged deletes what is still the new version's in an added folder that the user has changed. To put only

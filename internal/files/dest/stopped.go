@@ -19,14 +19,14 @@ import (
 )
 
 const halfUpdated = "this is partly the earlier version and partly the new one; run the same command again to finish the update"
-const treeGone = "an update of this was stopped halfway, and it is no longer there; wherever it is now, it may be a mixture of two versions"
+const treeGone = "an update of this was stopped halfway, and the folder with its hidden marker is no longer there; wherever that is now, it may be a mixture of two versions"
 
 // FinishUpdates finishes each update in dir that was stopped among its moves. It needs nothing but dir. What it
 // can't finish is only a warning, since that may be another package than the caller's. warn and wait are as in [Options].
 func FinishUpdates(ctx context.Context, dir string, warn, wait func(string)) {
-	for _, path := range StoppedUpdates(dir) {
-		if plan, _ := readPlan(filepath.Join(path, planName)); plan != nil && lacksTreeAt(ctx, path, plan) { // it may come back
-			warn(printable.Text(filepath.Join(dir, plan.Top.local())) + ": " + treeGone + "; put it back and receive again, or else delete " + printable.Text(path))
+	for _, path := range UpdatesToFinish(dir) {
+		if advice := awaitsTreeAt(ctx, path); advice != "" {
+			warn(advice)
 		} else if err := finishAt(ctx, path, disk{}, &warner{to: warn}, wait); err != nil && !errors.Is(err, ErrBusy) {
 			warn(err.Error())
 		}
@@ -34,10 +34,16 @@ func FinishUpdates(ctx context.Context, dir string, warn, wait func(string)) {
 }
 
 // StoppedUpdates returns the hidden folders in dir that hold the plan of an unfinished update.
-func StoppedUpdates(dir string) (paths []string) {
+func StoppedUpdates(dir string) []string { return areasWith(dir, planName) }
+
+// UpdatesToFinish adds to [StoppedUpdates] those that have left only their marker.
+func UpdatesToFinish(dir string) []string { return areasWith(dir, planName, markerNote) }
+
+func areasWith(dir string, anyOf ...string) (paths []string) {
 	entries, _ := os.ReadDir(dir) // whoever opens it says what is wrong
 	for _, entry := range entries {
-		if path := filepath.Join(dir, entry.Name()); listing.IsPartial(entry.Name()) && hasFile(path, planName) {
+		path := filepath.Join(dir, entry.Name())
+		if listing.IsPartial(entry.Name()) && slices.ContainsFunc(anyOf, func(name string) bool { return hasFile(path, name) }) {
 			paths = append(paths, path)
 		}
 	}
@@ -81,9 +87,9 @@ func finishAt(ctx context.Context, path string, v volume, warn *warner, wait fun
 func (a *area) finishUpdate(ctx context.Context, warn *warner, wait func(string)) error {
 	plan, err := readPlan(a.path(planName))
 	if err != nil {
-		return fault.WithHint(err, "if the file is damaged, delete it, and run the same command again")
+		return fault.WithHint(err, "if the file is damaged, copy what you need of the replaced files in "+printable.Text(a.path(asideFolder))+", then delete it, and run the same command again")
 	} else if plan == nil {
-		return nil
+		return a.unmarkTree()
 	}
 	u := newUpdater(a, plan, &clock{}, wait)
 	if err := u.finish(ctx, warn); errors.Is(err, errTakenBack) {
@@ -96,11 +102,11 @@ func (a *area) finishUpdate(ctx context.Context, warn *warner, wait func(string)
 
 func (u *updater) finish(ctx context.Context, warn *warner) error {
 	top := u.plan.Top
-	if _, err := u.exists(top.local()); err != nil {
-		return tree.Failure("examine", u.shown(top), err)
-	} else if u.lacksTree(ctx) {
+	if lacks, err := u.lacksTree(); err != nil {
+		return err
+	} else if lacks {
 		warn.once(treeGone, u.shown(top))
-		return u.drop()
+		return u.giveUp(ctx, warn)
 	} else if u.isTurnedBack(ctx) {
 		return u.retreat(ctx, warn)
 	}
@@ -132,35 +138,40 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 
 var errTakenBack = errors.New("an update that had been stopped halfway was taken back")
 
-// lacksTreeAt is [updater.lacksTree] for the plan in a hidden folder.
-func lacksTreeAt(ctx context.Context, path string, plan *updatePlan) bool {
+// awaitsTreeAt returns advice if the plan in a hidden folder lacks its tree, which may come back. It returns "" if the
+// user has restored all that the update took away.
+func awaitsTreeAt(ctx context.Context, path string) (advice string) {
 	a, err := openAreaAt(path, disk{})
 	if err != nil {
-		return false // whoever finishes the update says what is wrong
+		return "" // here and below, whoever finishes the update says what is wrong
 	}
 	defer a.close()
-	return newUpdater(a, plan, &clock{}, nil).lacksTree(ctx)
+	plan, _ := readPlan(a.path(planName))
+	if plan == nil {
+		return ""
+	}
+	u := newUpdater(a, plan, &clock{}, nil)
+	advice = printable.Text(u.shown(plan.Top)) + ": " + treeGone + "; put it back and receive again"
+	switch lacks, _ := u.lacksTree(); {
+	case !lacks || u.untakenFrom(0):
+		return ""
+	case len(u.stepsAside()) == 0:
+		return advice + ", or else delete " + printable.Text(path)
+	case slices.ContainsFunc(u.stepsAside(), func(n int) bool { return !u.holdsOld(ctx, u.steps[n]) }):
+		return advice + "; keep " + printable.Text(path) + ", whose folder " + asideFolder + " may have the only copy of your replaced files"
+	}
+	return ""
 }
 
 // lacksTree reports whether the tree to update is missing, and not because the plan replaces all of it. What has its
-// name is another tree if it lacks what was moved there, has no file of any step, and has under half of the kept files.
-func (u *updater) lacksTree(ctx context.Context) bool {
+// name and lacks the marker is another tree.
+func (u *updater) lacksTree() (bool, error) {
+	if marker, there, err := u.marker(); marker != "" || err != nil {
+		return !there && err == nil, err
+	}
 	top := u.plan.Top.local()
-	if there, err := u.exists(top); !there {
-		return err == nil && (len(u.plan.Moves) == 0 || u.plan.Moves[0].Name.local() != top)
-	}
-	isThere := func(it item) bool {
-		held, _ := u.holds(ctx, storedName.local, byTime, []item{it}) // what can't be read shows nothing
-		return held && it.State.Kind != listing.Folder
-	}
-	if kept := len(u.plan.Kept); kept > 0 {
-		if missing := slices.DeleteFunc(slices.Clone(u.plan.Kept), isThere); len(missing) <= kept/2 {
-			return false
-		}
-	}
-	return u.lacksMoved() && !slices.ContainsFunc(u.steps, func(s step) bool {
-		return slices.ContainsFunc(s.New, isThere) || s.Old != nil && isThere(item{Name: s.Name, State: *s.Old})
-	}) && ctx.Err() == nil
+	there, err := u.exists(top)
+	return !there && err == nil && (len(u.plan.Moves) == 0 || u.plan.Moves[0].Name.local() != top), tree.Failure("examine", u.shown(u.plan.Top), err)
 }
 
 // hasMoved reports whether the new files of step n may have left the stage.

@@ -21,7 +21,7 @@ const lastSteps = time.Second
 
 // planUpdate returns the plan for what [Dest.plan] has found, and the entry of each of its moves.
 func (d *Dest) planUpdate(found findings) (plan *updatePlan, moved []int, _ error) {
-	plan = &updatePlan{Top: storeName(d.listing.Name), Kept: d.sampleKept(found)}
+	plan = &updatePlan{Top: storeName(d.listing.Name)}
 	if base := d.changesBase(); base != nil {
 		plan.Since = base.ID
 	}
@@ -55,24 +55,6 @@ func (d *Dest) planUpdate(found findings) (plan *updatePlan, moved []int, _ erro
 		last.New = append(last.New, item{Name: storeName(name), State: d.series.This.state(i)})
 	}
 	return plan, moved, nil
-}
-
-// sampleKept returns the sizes and times of a few files, from all over the tree, that the update leaves as they are.
-func (d *Dest) sampleKept(found findings) (sample []item) {
-	const most = 32
-	var kept []int
-	for i, f := range found {
-		if e := &d.listing.Entries[i]; (f == alike || f == unwanted) && e.Kind == listing.File && e.Size > 0 {
-			kept = append(kept, i)
-		}
-	}
-	for run := range slices.Chunk(kept, len(kept)/most+1) {
-		name := d.nameOf(d.listing, run[0])
-		if now, err := d.area.stateAt(name, d.clock); err == nil { // an unwanted file need not be there
-			sample = append(sample, item{Name: storeName(name), State: now})
-		}
-	}
-	return sample
 }
 
 // update turns the tree under the final name into the package, and returns the entries that it has moved there.

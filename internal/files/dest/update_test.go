@@ -89,7 +89,13 @@ func TestAnUpdateEndsWhollyOldOrWhollyNewWhereverItIsStopped(t *testing.T) {
 					if struck = stopUpdate(t, out, v1, v2, mishap, at); mishap == "kill" {
 						FinishUpdates(t.Context(), out, unheard, unheard)
 					}
-					if has := filmIn(t, out); !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
+					has := filmIn(t, out)
+					for _, area := range StoppedUpdates(out) { // after a failed sync, the plan stays with its marker
+						marker, err := os.ReadFile(filepath.Join(area, markerNote))
+						must(t, err)
+						delete(has, filepath.Base(string(marker)))
+					}
+					if !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
 						t.Fatalf("after call %d the folder has %v, between %v and %v", at, has, v1.files, v2.files)
 					}
 					wantRerunToList(t, out, v1, v2)
@@ -359,4 +365,56 @@ func TestAStoppedUpdateNamesTheOpenFileThatItWaitsFor(t *testing.T) {
 	if err == nil || !strings.Contains(told, filepath.Join("film", "z")) {
 		t.Errorf("it said %q, and ended with %v", told, err)
 	}
+}
+
+// emptiedUpdate returns a destination whose update was killed, and whose user has then deleted the only file.
+func emptiedUpdate(t *testing.T) (out, film string) {
+	t.Helper()
+	v1, v2 := pack(t, files{"film/a/reel": "1"}), pack(t, files{"film/a/reel": "22", "film/z": "22"})
+	out = treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/z"))
+	refused(t, err, "film")
+	must(t, os.RemoveAll(filepath.Join(out, "film", "a")))
+	return out, filepath.Join(out, "film")
+}
+
+func TestAStoppedUpdateKnowsItsEmptiedFolderEvenOnAnotherDrive(t *testing.T) {
+	out, _ := emptiedUpdate(t)
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(out)))
+	for _, dir := range []string{out, copied} {
+		FinishUpdates(t.Context(), dir, unheard, unheard)
+		expect(t, filepath.Join(dir, "film"), files{"a": treetest.Folder, "a/reel": "1"})
+	}
+}
+
+func TestAnUpdateWhoseFolderIsGoneNeverDeletesTheOldFiles(t *testing.T) {
+	out, film := emptiedUpdate(t)
+	must(t, os.RemoveAll(film))
+	var said string
+	if FinishUpdates(t.Context(), out, func(line string) { said += line }, unheard); said == "" || strings.Contains(said, "delete ") {
+		t.Errorf("it said %q", said)
+	}
+	must(t, DiscardAt(StoppedUpdates(out)[0]))
+	expectRescued(t, out, files{"film": treetest.Folder, "film/a": treetest.Folder, "film/a/reel": "1"})
+}
+
+func TestAnUpdateThatIsTakenBackKeepsAnOldFileWhoseNameIsTaken(t *testing.T) {
+	v1, v2 := pack(t, files{"film/a": "1", "film/b": "1", "film/z": "1"}), pack(t, files{"film/a": "22", "film/b": "22", "film/z": "22"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/z"))
+	refused(t, err, "film")
+	treetest.Write(t, out, files{"film/a": "mine", "film/b": "1"})
+	must(t, DiscardAt(StoppedUpdates(out)[0]))
+	expect(t, filepath.Join(out, "film"), files{"a": "mine", "b": "1", "z": "1"})
+	expectRescued(t, out, files{"film": treetest.Folder, "film/a": "1"})
+}
+
+func expectRescued(t *testing.T, out string, want files) {
+	t.Helper()
+	rescued, _ := filepath.Glob(filepath.Join(out, "baton-old-files-*"))
+	if len(rescued) != 1 {
+		t.Fatalf("the destination has %v", treetest.Read(t, out))
+	}
+	expect(t, rescued[0], want)
 }

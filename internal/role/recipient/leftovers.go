@@ -39,7 +39,7 @@ func mixture(out string) string {
 // FinishUpdates finishes the updates in out that were stopped among their moves. It calls no node, since their
 // deliveries may have ended.
 func FinishUpdates(ctx context.Context, out string, tracker *progress.Tracker) {
-	if len(dest.StoppedUpdates(out)) > 0 {
+	if len(dest.UpdatesToFinish(out)) > 0 {
 		defer (&session{Options: Options{Out: out, Progress: tracker}}).localPhase(ctx, "finishing an update")()
 		dest.FinishUpdates(ctx, out, tracker.Warn, tracker.Wait)
 	}
