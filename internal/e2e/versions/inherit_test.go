@@ -156,3 +156,50 @@ func TestFlagsProtectInheritedLinks(t *testing.T) {
 		console.Equal(c, "whether the link has a passphrase", v2.Links[0].Passphrase != "", true)
 	})
 }
+
+func TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName(t *testing.T) {
+	move := func(c console.Console, from, to string) { ct.Check(c, os.Rename(c.Path(from), c.Path(to))) }
+	// change returns the version to replace, and the path for which that is refused, or "".
+	story := func(change func(c console.Console, v1 string) (latest, refused string)) func(console.Console) {
+		return func(c console.Console) {
+			for _, name := range []string{"script.pdf", "budget.xls", "day1/private/pay.pdf"} {
+				c.Write("reel/"+name, 10)
+			}
+			latest, refused := change(c, console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude private --exclude budget.xls").Delivery.String())
+			if refused != "" {
+				ct.Fails(c, c.Try("alice send ./reel --replaces", latest), 2, refused, "--no-exclude")
+				return
+			}
+			c.Omits(c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", latest).Delivery.String()), "pay.pdf")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"a folder whose old name is in use again": story(func(c console.Console, v1 string) (string, string) {
+			move(c, "reel/day1/private", "reel/day1/old")
+			c.Write("reel/day1/private/new.pdf", 10)
+			return v1, "reel/day1/old"
+		}),
+		"a folder that was copied and deleted": story(func(c console.Console, v1 string) (string, string) {
+			c.Write("reel/papers/pay.pdf", 10)
+			ct.Check(c, os.RemoveAll(c.Path("reel/day1/private")))
+			return v1, "reel/papers"
+		}),
+		"a folder that was away for a version": story(func(c console.Console, v1 string) (string, string) {
+			move(c, "reel/day1/private", "away")
+			c.Write("reel/notes.pdf", 10)
+			v2 := console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
+			move(c, "away", "reel/papers")
+			return v2, "reel/papers"
+		}),
+		"a file in the place of one that was sent": story(func(c console.Console, v1 string) (string, string) {
+			move(c, "reel/budget.xls", "reel/script.pdf")
+			return v1, "reel/script.pdf"
+		}),
+		"a folder that is still left out": story(func(c console.Console, v1 string) (string, string) {
+			move(c, "reel/day1", "reel/monday")
+			ct.Check(c, os.Remove(c.Path("reel/budget.xls")))
+			c.Write("reel/notes.pdf", 10) // it may get the deleted file's inode
+			return v1, ""
+		}),
+	})
+}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"os"
@@ -103,7 +104,8 @@ func (met *sightings) passes(path string) string {
 	return ""
 }
 
-// stepsOf returns the entries that the system passes as it reads a symlink's target, each in its real folder.
+// stepsOf returns the entries that the system passes as it reads a symlink's target, each in its real folder. It
+// leaves out a folder that the target only enters and leaves again.
 func stepsOf(symlink string) (steps []string) {
 	target, _ := os.Readlink(symlink) // anything else has no steps
 	at := filepath.Dir(symlink)
@@ -117,6 +119,8 @@ func stepsOf(symlink string) (steps []string) {
 		}
 		if at = filepath.Join(folder, name); filepath.Base(at) == name {
 			steps = append(steps, at)
+		} else if last := len(steps) - 1; name == ".." && last >= 0 && steps[last] == folder {
+			steps = steps[:last]
 		}
 	}
 	return steps
@@ -147,7 +151,7 @@ func (s *Source) checkFollowed(met *sightings) error {
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant.
 func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Options) error {
-	if err := s.checkNotMoved(opts.Replaced); err != nil {
+	if err := cmp.Or(s.checkNotMoved(opts.Replaced), s.checkNotRenamed(ctx, opts.Replaced), s.checkFoldersStayed(opts.Replaced)); err != nil {
 		return err
 	}
 	w := s.walker

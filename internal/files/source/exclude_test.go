@@ -335,3 +335,15 @@ func TestASendGoesOnOnceWhatItLeftOutIsGone(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestASymlinkMayLeadOutOfAnExcludedFolderAgain(t *testing.T) {
+	for target, want := range map[string]string{"private/../reels": "rr", "private/deep/../../reels": "rr", "private/../private/deep": "!", "private/deep/..": "!", "private/out/../fees": "!"} {
+		dir := film(t, treetest.Files{
+			"private/deep/pay": "x", "private/out": treetest.Symlink("../../raid/deep"), "../raid/deep": treetest.Folder, "../raid/fees": "x",
+			"reels/one": "r", "shortcut": treetest.Symlink(target),
+		})
+		if got := outcome(t, dir, source.Options{Symlinks: source.FollowSymlinks, Exclude: []string{"private"}}); !strings.HasPrefix(got, want) {
+			t.Errorf("a symlink to %s gives %s", target, got)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import (
 type Replaced struct {
 	Files   *listing.Listing // or nil
 	Omitted []string         // see [Source.Omitted]
+	Traces  []Trace          // see [Source.Traces]
 }
 
 // Omitted returns the names, in lower case, of the entries that were left out only because of where they lie. For
@@ -55,12 +56,15 @@ func (s *Source) checkNotMoved(earlier Replaced) error {
 	for i := 1; i < len(s.listing.Entries) && len(steps) > 0; i++ {
 		for _, step := range steps[strings.ToLower(s.listing.Entries[i].Name)] {
 			if inner := s.listing.Inner(i); !has(earlier.Files, inner) && !s.walker.exclude.apply(step, inner) {
-				return fault.WithHint(fault.Usage.Errorf("%s was not in the earlier version, and by its name may be what it left out", printable.Text(s.listing.Path(i))),
-					"give the patterns for this version with --exclude, or add --no-exclude to send every file")
+				return askForPatterns(printable.Text(s.listing.Path(i)) + " was not in the earlier version, and by its name may be what it left out")
 			}
 		}
 	}
 	return nil
+}
+
+func askForPatterns(why string) error {
+	return fault.WithHint(fault.Usage.Errorf("%s", why), "give the patterns for this version with --exclude, or add --no-exclude to send every file")
 }
 
 // apply reports whether a pattern ends with step inside a folder below the top.

@@ -142,6 +142,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
+	var omissions []omission
 	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
@@ -162,8 +163,9 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		skip:    skipped.add,
 		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
 		shut:    met.leftOut,
-		exclude: func(by exclusions, inner string) {
-			s.noteOmitted(by, inner)
+		exclude: func(by exclusions, entry omission) {
+			omissions = append(omissions, entry)
+			s.noteOmitted(by, entry.inner)
 			for _, e := range by {
 				met.matched[e.text] = true
 			}
@@ -173,6 +175,9 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		if err := s.walker.walk(ctx, v); err != nil {
 			return err
 		}
+	}
+	if err := s.noteTraces(ctx, omissions, opts.Replaced.Traces); err != nil {
+		return err
 	}
 	if !opts.Rescan {
 		if err := s.checkExclusions(ctx, met, opts); err != nil {

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
+	"baton/internal/system/disk"
 )
 
 // A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
@@ -29,6 +30,8 @@ type Source struct {
 	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
 	omitted      map[string]bool
+	traces       []Trace
+	stillOut     map[disk.Origin]bool // the origins of what this scan has left out
 	keptJunk     bool
 
 	volumes   volumes

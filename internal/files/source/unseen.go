@@ -41,14 +41,11 @@ type linkSearch struct {
 
 // unseenSymlinks returns the symlinks in the excluded folders, and in the folders beside the source.
 func (w walker) unseenSymlinks(ctx context.Context, all readings, excluded, beside []string) ([]string, error) {
-	mounted, err := mountinfo.GetMounts(nil)
+	mounts, err := mountPoints()
 	if err != nil {
-		return nil, fault.Local.Wrap(err)
+		return nil, err
 	}
-	search := linkSearch{walker: w, all: all, mounts: map[string]bool{}}
-	for _, m := range mounted {
-		search.mounts[m.Mountpoint] = true
-	}
+	search := linkSearch{walker: w, all: all, mounts: mounts}
 	for _, folder := range excluded {
 		search.enter(ctx, folder, false)
 	}
@@ -56,6 +53,16 @@ func (w walker) unseenSymlinks(ctx context.Context, all readings, excluded, besi
 		search.enter(ctx, folder, true)
 	}
 	return search.found, ctx.Err()
+}
+
+// mountPoints returns those of all drives and shares. It touches none of them.
+func mountPoints() (map[string]bool, error) {
+	mounted, err := mountinfo.GetMounts(nil)
+	points := map[string]bool{}
+	for _, m := range mounted {
+		points[m.Mountpoint] = true
+	}
+	return points, fault.Local.Wrap(err)
 }
 
 // enter lists a folder if a reading leads into it. With byName, ** alone leads nowhere.

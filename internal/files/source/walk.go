@@ -38,7 +38,7 @@ type visitor struct {
 	problem func(path string, err error) error
 	skip    func(path string, why reason)
 	// exclude gets the patterns that match an entry. symlink gets each symlink, even an excluded one.
-	exclude func(by exclusions, inner string)
+	exclude func(by exclusions, entry omission)
 	symlink func(path string)
 	shut    func(path string, mode fs.FileMode) // gets each excluded entry
 }
@@ -81,7 +81,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	}
 	for _, p := range w.parts {
 		why := w.skipsPart(p)
-		if k.excludes(p.name, p.given) {
+		if k.excludes(p.name, p.given, p.mode) {
 			k.leaveOut(p.path, p.mode)
 			k.leaveOut(inRealFolder(p.given), fs.ModeSymlink) // which it may be
 			continue
@@ -118,7 +118,7 @@ func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mo
 	if mode == fs.ModeSymlink && k.symlink != nil {
 		k.symlink(path)
 	}
-	if k.excludes(inner, path) {
+	if k.excludes(inner, path, mode) {
 		k.leaveOut(path, mode)
 		return nil
 	}
@@ -154,10 +154,10 @@ func (k *walk) take(ctx context.Context, in spot, e listing.Entry, followed stri
 	return k.descend(ctx, in.enter(e.Name, followed, despite != ""))
 }
 
-func (k *walk) excludes(inner, path string) bool {
+func (k *walk) excludes(inner, path string, mode fs.FileMode) bool {
 	by := k.walker.exclude.matching(inner, path)
 	if len(by) > 0 && k.visitor.exclude != nil {
-		k.visitor.exclude(by, inner)
+		k.visitor.exclude(by, omission{inner, path, mode})
 	}
 	return len(by) > 0
 }

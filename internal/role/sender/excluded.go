@@ -23,7 +23,8 @@ type excluded struct {
 	Package  []byte
 	Patterns [][]byte
 	Layout   layout
-	Omitted  [][]byte `cbor:",omitempty"`
+	Omitted  [][]byte       `cbor:",omitempty"`
+	Traces   []source.Trace `cbor:",omitempty"`
 }
 
 // A layout is what a package's top consists of: the contents of one folder, or several paths.
@@ -79,7 +80,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 		if o.Exclude, err = then.in(o); err != nil {
 			return err
 		}
-		o.patternsFrom = source.Replaced{Files: memo.Files(e.Home, o.Replaces), Omitted: stringsOf(then.Omitted)}
+		o.patternsFrom = source.Replaced{Files: memo.Files(e.Home, o.Replaces), Omitted: stringsOf(then.Omitted), Traces: then.Traces}
 		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")

@@ -25,7 +25,7 @@ type memoWriter struct {
 func (s *send) beginMemo() *memoWriter {
 	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
 	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
-	if patterns := (excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted())}); len(s.Exclude) > 0 {
+	if patterns := (excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces()}); len(s.Exclude) > 0 {
 		w.writing.Go(func() error { return writeNote(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
 	}
 	return w
