@@ -15,6 +15,8 @@ const (
 	// leastStep is the gap between the wall clock and the monotonic one which shows that this machine has slept, or
 	// has had its clock set.
 	leastStep = time.Second
+	// surveyLag covers the rounding of a survey's time, and the way of its answer.
+	surveyLag = 2 * time.Second
 )
 
 // A Clock tells the record nodes' time, so that what one user dates and another judges
@@ -43,6 +45,16 @@ func (c *Clock) Guess() time.Time {
 		return time.Now().Round(0)
 	}
 	return c.readAt.Add(time.Since(c.readAt) - c.offset).Round(0)
+}
+
+// FineGuess is [Clock.Guess], but gives this machine's own time if the reading does not show that to be wrong. A
+// survey has whole seconds, so a guess from it is up to a second behind a clock that is right.
+func (c *Clock) FineGuess() time.Time {
+	guess, now := c.Guess(), time.Now().Round(0)
+	if behind := now.Sub(guess); behind > 0 && behind < surveyLag {
+		return now
+	}
+	return guess
 }
 
 // Now asks the record nodes unless the last reading is fresh. If they don't answer, it guesses.

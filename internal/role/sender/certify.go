@@ -96,7 +96,7 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 		return []signed.Message{
 			signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
 			signed.Sign(key, network, statement.Certificate{
-				Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: r.clock.Guess().UnixMilli(),
+				Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: r.clock.FineGuess().UnixMilli(),
 				Root: root, Receipts: statement.AttachmentHash(receipts),
 			}),
 		}
