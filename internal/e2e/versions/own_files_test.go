@@ -306,3 +306,20 @@ func TestAPartOfACorrectionCanBeComparedInPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestAPartOfACorrectionThatHasOnlyMarksIsProvedWithTheRelaysHelp(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, first, out := s.send("--to", "bob"), s.TempDir(), s.TempDir()
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		part := []string{"--only", "0?5.dpx"}
+		s.run(s.bob, append([]string{"receive", v2.id, "--out", first}, part...))
+		equal(s, "corrections that borrow", len(ct.Must(filepath.Glob(filepath.Join(s.bob.Home, "work", "received", "*", "extents*")))(s)), 1)
+		s.forgetSums(s.bob)
+		ct.Check(s, os.Rename(filepath.Join(first, "reel"), filepath.Join(out, "reel"))) // so that no times prove it
+		for _, i := range []int{5, 15, 25, 35} {
+			s.render(frame(i))
+		}
+		s.run(s.bob, append([]string{"receive", s.send("--replaces", v2.id).id, "--out", out, "--overwrite"}, part...))
+	})
+}

@@ -3,7 +3,8 @@ package dest
 // A tagger or a sync tool may write to a file at any moment, even during one of baton's own writes. So a file
 // counts as right only while its fingerprint equals the one that was taken before a guard or a read found it
 // right. Where fingerprints may miss a write, that read comes after the last write to the package, and bytes that
-// this run did not write are read before as well. Either way, all bytes were right at one and the same moment.
+// this run did not write are read before as well, and another read follows the moves to the final names. Either way,
+// all bytes were right at one and the same moment.
 
 import (
 	"context"
@@ -71,6 +72,12 @@ func (d *Dest) errKeepsChanging(entries []int) error {
 func errChangedByOthers(problems *tree.Problems) error {
 	return fault.WithHint(problems.Err("another program changes the files, or the disk loses what is written"),
 		"keep taggers and sync tools out of that folder, and run the same command again")
+}
+
+// readsAfterMoves reports whether all files are read once more under their final names, since nothing else would show
+// a write between their last read and their moves. Windows keeps writers out of its own drives' files until the moves.
+func (d *Dest) readsAfterMoves() bool {
+	return !d.clock.tells && (!d.holds.possible || len(d.listing.Entries) > maxHolds)
 }
 
 // confirm returns nil if the whole package is under its final name, and was right at one moment. Each file was

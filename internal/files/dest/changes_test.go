@@ -294,3 +294,31 @@ func TestFilesThatAreTouchedAtEveryReadArriveOnlyOnceThatStops(t *testing.T) {
 		expect(t, out, p.files)
 	}
 }
+
+func TestWithoutChangeTimesAWriteAfterTheLastReadOfTheStageIsNoticed(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsWriters)
+	p := pack(t, files{"film/a": "there", "film/b": "moved", "film/c": "last"})
+	staged := PartialName(p.listing, Options{}) + "/tree/"
+	for _, c := range []struct {
+		there        files
+		move, tagged string
+	}{
+		{nil, "film", staged + "film/a"},
+		{files{"film/a": "there"}, "film/b", staged + "film/c"},
+		{files{"film/a": "there"}, "film/c", "film/a"},
+	} {
+		out := treetest.Write(t, t.TempDir(), c.there)
+		_, err := p.receive(t.Context(), out, Options{}, timeless{spy{before: func(call, to string) error {
+			if call == "rename" && to == c.move {
+				tagQuietly(t, filepath.Join(out, c.tagged))
+			}
+			return nil
+		}}})
+		refused(t, err, filepath.Base(c.tagged)+": changed after")
+	}
+}
+
+// timeless is a file system that stores no change times.
+type timeless struct{ spy }
+
+func (timeless) timekeeping(string) timekeeping { return noTimes }

@@ -66,7 +66,7 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 	d.stage.guards.release()
 	if d.present, d.stage = plan, nil; plan[0] != alike && d.clock.tells { // one rename moved the whole package, so no further check is needed
 		return nil
-	} else if !d.clock.tells && mayLoseMoved(d.area.dirPath) {
+	} else if d.readsAfterMoves() {
 		clear(d.prints)
 	}
 	err = d.confirm(ctx, check)

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -120,27 +119,6 @@ func (d *Dest) cutNames() map[string][]state {
 		}
 	}
 	return sent
-}
-
-// neverLeft reports whether a name of the nth ancestor has been in its place since before the next version was sent.
-// No program can set a change time back, and making or moving a file, or a folder above it, sets that one's anew.
-func (d *Dest) neverLeft(name string, n int) bool {
-	from, until := d.ancestors[n].Sent, d.series.This.Sent
-	if n > 0 {
-		until = d.ancestors[n-1].Sent
-	}
-	if d.clock.keeping != trueTimes || from.IsZero() {
-		return false
-	}
-	for ; name != d.listing.Name; name = filepath.Dir(name) {
-		info, err := d.area.dir.Lstat(name)
-		if err != nil {
-			return false
-		} else if changed := time.Unix(0, changeTime(info)); changed.Before(from) || !changed.Before(until) { // the first shows a wrong clock
-			return false
-		}
-	}
-	return true
 }
 
 // refuseCut fails if cut files may be neither removed nor left. Nobody should sign unasked for a version with a cut

@@ -19,11 +19,12 @@ import (
 type Version struct {
 	ID      delivery.ID
 	Listing *listing.Listing
-	Sums    filesum.ByEntry // of the files that were verified
-	Signed  bool            // the user has received all of it
-	Arrived bool            // the destination's path has once led to all of it
-	Tried   bool            // an earlier receive of it, or of a part, has used that path
-	Sent    time.Time       // its handoff, by this computer's clock; zero if that is not known
+	Sums    filesum.ByEntry   // of the files that were verified
+	Signed  bool              // the user has received all of it
+	Arrived bool              // the destination's path has once led to all of it
+	Tried   bool              // an earlier receive of it, or of a part, has used that path
+	Sent    time.Time         // its handoff, by this computer's clock; zero if that is not known
+	Unmoved map[Sighting]bool // what [Dest.Unmoved] has returned to its receives
 }
 
 // A Series says that a package is a later version.

@@ -55,6 +55,7 @@ func awaitFollower(d *Dest) {
 func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
 	needTrueTimes(t)
 	const small, large = 5, largeFileBytes
+	const afterMoves = small + large
 	p := pack(t, files{"film/a": noise(large), "film/b": "small"})
 	p.follow = true
 	for name, c := range map[string]struct {
@@ -62,10 +63,10 @@ func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
 		fresh, merge, resumed, there int
 	}{
 		"a local disk":         {disk{}, 0, 0, 0, 0},
-		"guards, and no times": {untimed{failing(nil)}, small, large + small, small, large + small},
+		"guards, and no times": {untimed{failing(nil)}, small + afterMoves, large + small + afterMoves, small + afterMoves, large + small},
 		"times, and no guards": {unguarded{keeping: unknownTimes}, large, 0, 0, 0},
-		"neither":              {unguarded{keeping: someTimes}, large + small, large + small, large + small, large + small},
-		"a failed probe":       {undated{unguarded{keeping: unknownTimes}}, large + small, large + small, large + small, large + small},
+		"neither":              {unguarded{keeping: someTimes}, large + small + afterMoves, large + small + afterMoves, large + small + afterMoves, large + small},
+		"a failed probe":       {undated{unguarded{keeping: unknownTimes}}, large + small + afterMoves, large + small + afterMoves, large + small + afterMoves, large + small},
 	} {
 		out := t.TempDir()
 		p.mustReceive(t, out, Options{}, c.volume)

@@ -105,7 +105,15 @@ func (d *Dest) ReadyToCheck(ctx context.Context, check Check) error {
 	return err
 }
 
-// Unread returns how many bytes a [Check] will be asked to read, if no other program touches the files. It follows [Dest.Keep] and [Dest.Follow].
+// Reread returns how many bytes a [Check] will be asked to read after the moves that are still to come.
+func (d *Dest) Reread() int64 {
+	if d.Existing() || !d.readsAfterMoves() {
+		return 0
+	}
+	return d.only.Bytes(d.listing)
+}
+
+// Unread returns how many bytes a [Check] will be asked to read before the moves, if no other program touches the files. It follows [Dest.Keep] and [Dest.Follow].
 func (d *Dest) Unread() (bytes int64) {
 	s := d.stage
 	for _, i := range d.filesThat(func(i int) bool {

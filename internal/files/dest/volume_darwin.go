@@ -3,7 +3,6 @@ package dest
 import (
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -38,10 +37,4 @@ func (disk) timekeeping(dir string) timekeeping {
 		return noTimes
 	}
 	return someTimes
-}
-
-// mayLoseMoved reports whether dir may be on an rclone mount, which passes for FUSE or NFS here. See [CheckFileSystem].
-func mayLoseMoved(dir string) bool {
-	kind := typeOf(dir)
-	return kind == "nfs" || strings.Contains(kind, "fuse")
 }

@@ -72,9 +72,6 @@ func (disk) timekeeping(dir string) timekeeping {
 	return someTimes
 }
 
-// mayLoseMoved is false here, where [CheckFileSystem] knows such a file system by its name.
-func mayLoseMoved(string) bool { return false }
-
 func changeTime(info fs.FileInfo) int64 {
 	stat, _ := info.Sys().(*syscall.Stat_t)
 	return stat.Ctim.Nano()

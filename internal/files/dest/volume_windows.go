@@ -156,9 +156,3 @@ func (disk) timekeeping(dir string) timekeeping {
 	}
 	return someTimes
 }
-
-// mayLoseMoved reports whether dir may be on an rclone mount. See [CheckFileSystem].
-func mayLoseMoved(dir string) bool {
-	kind, _ := driveOf(dir)
-	return strings.HasPrefix(kind, "FUSE")
-}

@@ -1,6 +1,7 @@
 package memo
 
 import (
+	"maps"
 	"slices"
 
 	"baton/internal/core/codec"
@@ -11,6 +12,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/home"
+	"baton/internal/system/disk"
 )
 
 type fileHash struct {
@@ -44,6 +46,29 @@ func Later(h *home.Home, first delivery.ID) []delivery.ID {
 	m := &Memo{h.WorkPath(Kind, first.String()), first}
 	ids, _ := codec.Decode[[]delivery.ID](m.read("later", record.MaxAttachmentBytes)) // a missing file gives none
 	return ids
+}
+
+// Unmoved returns all that [Memo.AddUnmoved] has stored.
+func (m *Memo) Unmoved() map[[2]disk.Origin]bool {
+	kept, _ := codec.Decode[[][2]disk.Origin](m.read("unmoved", listing.MaxEntries*2*digest.Size)) // a missing file gives none
+	all := map[[2]disk.Origin]bool{}
+	for _, pair := range kept {
+		all[pair] = true
+	}
+	return all
+}
+
+// AddUnmoved stores pairs of a folder and a cut file that had never left it.
+func (m *Memo) AddUnmoved(pairs [][2]disk.Origin) error {
+	all := m.Unmoved()
+	known := len(all)
+	for _, pair := range pairs {
+		all[pair] = true
+	}
+	if len(all) == known {
+		return nil
+	}
+	return m.keep("unmoved", codec.Encode(slices.Collect(maps.Keys(all))))
 }
 
 // Index returns what the sender knows of the delivery's pieces, or nil.

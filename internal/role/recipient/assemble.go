@@ -196,11 +196,11 @@ func (a *assembly) tryCopies(ctx context.Context, index int, sealed []byte, hasR
 }
 
 // seals encrypts a piece in place, and reports whether it matches the sender's hash.
-func (a *assembly) seals(index int, sealed []byte) bool {
+func (p *patching) seals(index int, sealed []byte) bool {
 	plain := crypt.Plain(sealed)
-	clear(plain[a.geometry.Span(index).Length:])
-	a.pkg.packageKey.Seal(sealed, plain, index)
-	return merkle.Piece(sealed) == a.recipe.Hash(index)
+	clear(plain[p.geometry.Span(index).Length:])
+	p.pkg.packageKey.Seal(sealed, plain, index)
+	return merkle.Piece(sealed) == p.recipe.Hash(index)
 }
 
 func (a *assembly) finish(ctx context.Context, index int, sealed []byte) error {
@@ -259,17 +259,13 @@ func (a *assembly) takeBorrowed(ctx context.Context) (err error) {
 		}
 	}
 	lender := a.lending
-	keys, err := a.recipe.KeyRing(lender.geometry)
-	if err != nil {
-		return err
-	}
 	plan := download.Plan{Fetch: a.needed(true, lender, 0)}
 	if plan.Fetch.Len() == 0 {
 		return nil
 	} else if a.into.dest.TakesAnyOrder() && !a.Hashed {
 		plan.First = download.OwnStripe(lender.geometry, a.Home.Key.ID())
 	}
-	return a.fetch(ctx, lender.transferOf(&knownPackage{geometry: lender.geometry, kept: true, borrowed: keys}), plan, a.scatter(ctx, true, 0))
+	return a.fetchBorrowed(ctx, lender, plan, a.scatter(ctx, true, 0))
 }
 
 // scatter returns a [pieceUser] that copies each fetched piece's bytes to wherever they are lacking.

@@ -64,7 +64,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		meter.pass(index)
 	}
 	unread := r.dest.Unread()
-	r.Progress.Expect(unread)
+	r.Progress.Expect(unread + r.dest.Reread())
 	r.filling = &filling{reception: r, ledger: l, kept: unchecked, earlier: earlier, meter: meter}
 	if awaited := plan.Fetch.Len(); checkLast && awaited > 0 {
 		r.filling.awaited.Store(int64(awaited))

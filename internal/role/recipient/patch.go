@@ -76,6 +76,9 @@ func (p *patching) run(ctx context.Context) error {
 // follow carries out a plan, and returns what the operation's next step gives. It checks
 // first where it may, so that all that is lacking is fetched, or named, at once.
 func (p *patching) follow(ctx context.Context, plan download.Plan) machine.Event {
+	if s, samples := p.operation.(*sampling); samples {
+		return download.Ended{Err: p.sample(ctx, s)}
+	}
 	r, receives := p.operation.(*reception)
 	if checksLast := receives && r.filling != nil && r.filling.mayCheck != nil; plan.Check && !checksLast {
 		event := p.do(ctx, download.Check{})
@@ -102,7 +105,9 @@ func (p *patching) loadRecipe(ctx context.Context) (err error) {
 	if p.pkg.packageKey, err = p.collect(ctx); err != nil {
 		return err
 	}
-	_, forPieces := p.operation.(*reception)
+	_, receives := p.operation.(*reception)
+	_, samples := p.operation.(*sampling)
+	forPieces := receives || samples
 	kept, stated := p.pkg.memo, p.record.Patch()
 	if p.lotRoots, err = p.record.OpenWholeRoots(kept.WholeRoots()); err == nil && (!forPieces || p.released()) {
 		return nil
@@ -139,6 +144,15 @@ func (p *patching) fetchCarried(ctx context.Context, pieces download.Pieces, use
 	carried := *p.pkg
 	carried.geometry, carried.files = p.carrier.geometry, noFiles{}
 	return p.fetch(ctx, p.carrier.transferOf(&carried), download.Plan{Fetch: pieces}, use)
+}
+
+// fetchBorrowed downloads some pieces of the delivery that the patch borrows from.
+func (p *patching) fetchBorrowed(ctx context.Context, lender *session, plan download.Plan, use pieceUser) error {
+	keys, err := p.recipe.KeyRing(lender.geometry)
+	if err != nil {
+		return err
+	}
+	return p.fetch(ctx, lender.transferOf(&knownPackage{geometry: lender.geometry, kept: true, borrowed: keys}), plan, use)
 }
 
 func (p *patching) fetch(ctx context.Context, from *transfer, plan download.Plan, use pieceUser) error {

@@ -224,6 +224,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	} else if err != nil {
 		return plan, err
 	}
+	_ = p.memo.AddUnmoved(r.dest.Unmoved()) // at worst those files stay, and are named
 	r.useFiles(ctx, r.dest)
 	r.opened.Store(true)
 	// If the package is already there, a full disk under the home must not prevent its receipt.
@@ -290,7 +291,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	}
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))
-		r.Progress.Expect(bytes)
+		r.Progress.Expect(bytes + r.dest.Reread())
 		r.Progress.Rename("reading the files back")
 		defer r.Progress.Rename("syncing")
 		return r.readBack(ctx, files, ranges)

@@ -75,7 +75,7 @@ func (r *reception) findSeries(ctx context.Context) error {
 	_, absent := os.Lstat(r.target())
 	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete}
 	r.locate(this)
-	this.Sent = r.localHandoff(ctx, r.wholeRecord())
+	this.Sent, this.Unmoved = r.localHandoff(ctx, r.wholeRecord()), r.pkg.memo.Unmoved()
 	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
 	r.series = &dest.Series{This: this}
 	for _, e := range r.later {
@@ -214,7 +214,7 @@ func (r *reception) loadEarlier(ctx context.Context, id delivery.ID) (_ *earlier
 	if e.memo, err = memo.Open(r.Home, id); err != nil {
 		return nil, err
 	}
-	e.Signed, e.Sent = me.State == record.Complete, r.localHandoff(ctx, e.record)
+	e.Signed, e.Sent, e.Unmoved = me.State == record.Complete, r.localHandoff(ctx, e.record), e.memo.Unmoved()
 	r.locate(&e.Version)
 	e.Sums, err = e.memo.Sums()
 	return e, err
