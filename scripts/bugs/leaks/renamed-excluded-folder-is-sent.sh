@@ -7,7 +7,7 @@ trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$
 fail(){ echo "setup failed: $*"; exit 2; }
 "$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
 as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
+send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
 rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
 control(){ [ "${CONTROL:-}" = 1 ]; }
 rnd 100 film/reel; rnd 100 film/private/fees
