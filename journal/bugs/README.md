@@ -21,9 +21,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
 | new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | open; no fix was tried | none |
-| none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | partly mended; open where the folder has no unchanged files, or has lost most of them | each update examines up to 32 more files, and stores their names, sizes and times in its plan |
+| none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | mended | five more syncs for each update, and an empty hidden file in its folder meanwhile |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
-| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some parts that 9f0f77b took with `--only` need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
+| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if neither relays nor change times can prove it | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
 | A3 | [Relays whose hours ended together rested with a delivery's only copies](rest-with-the-only-copies.md) | mended | relays that work all day get more of the lots. A relay with hours may rest earlier. Admission computes up to 24 limits for each roster, and refuses more networks |
 | A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call |
@@ -33,7 +33,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | A8 | [Data was deleted under a download that a lease should have covered](deleted-under-a-lease.md) | mended | data stays for up to 45 minutes after any download, however small the package. Each download signs one more statement. A quick part, or a quick second fetch, waits one more round trip |
 | A9 of the list at 9f0f77b | [An update could stop half old and half new](update-stopped-halfway.md) | mended | one synced file, and one more rename for each replaced or cut file, between which its name is missing. A rerun reads the staged files that had not moved. A cut file that can't be moved now fails the update, where it used to stay |
 | A10 of the list at 9f0f77b | [An update deleted a file of the new version, or one that was put back](update-deleted-wrong-files.md) | mended, but for a copy that can't be told from a folder with a restored file | if a version only cuts files, a copy that missed it keeps and names them unless its change times show that they never left |
-| A11 of the list at 9f0f77b | [A receipt was signed over a write that baton had stopped looking for](touched-file-hid-a-rewrite.md) | mended, but for a late write on a drive without change times, which no fix can see | a receive beside a program that touches the files at each of three reads exits 5. Up to two more descriptors for each large file under way |
+| A11 of the list at 9f0f77b | [A receipt was signed over a write that baton had stopped looking for](touched-file-hid-a-rewrite.md) | mended | a receive beside a program that touches the files at each of three reads exits 5. Up to two more descriptors for each large file under way. Without reliable change times, as on exFAT, sshfs, tmpfs and overlayfs, all wanted files are read once more |
 | A12 of the list at 9f0f77b | [A part of a changes-only version destroyed bytes that the rest needed](part-of-changes-barred-the-rest.md) | mended | an urgent part of such a version must go into another folder |
 | A13 of the list at 9f0f77b | [A correction dropped a longer term](correction-dropped-a-longer-term.md) | mended | optional fields in the journal, and one synced write and one read for each restart |
 | A14 of the list at 9f0f77b | [A correction's scratch file filled the disk, and a stop lost it](correction-filled-the-scratch-file.md) | mended | a few round trips for each round: at most 64 rounds up to 64 GiB, and one for each GiB of mixed pieces beyond. A round also ends at half of the drive's spare room, so a nearly full drive has many |
@@ -131,6 +131,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [An inherited pattern cut a wanted file, or let an excluded one through](inherited-pattern-is-guessed.md) | mended | after a rename or another change of the paths, patterns with a slash must be typed again |
 | new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | such a send asks for the patterns |
 | new | [An inherited pattern missed files that had moved inside the package](inherited-pattern-misses-moved-files.md) | mended | the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of an excluded one makes the send ask for the patterns |
+| B3 of the list at 9f0f77b | [A correction sent an excluded folder that had been renamed](renamed-excluded-folder-was-sent.md) | mended | a send examines each excluded entry, and keeps about 16 bytes for it. A correction with inherited patterns examines each entry once more. It asks for the patterns if an excluded folder was deleted and another folder is new, or if a sent file is a hard link to an excluded one |
 | new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
 | new | [An upload link for a misspelt region drew no warning](upload-link-for-no-relay.md) | mended | one more fetch of the roster for a restricted link |
 | new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |

@@ -15,3 +15,5 @@ A second model found two more ways: the excluded folder is itself a symlink, or 
 
 A third model found that each step was compared as it was spelled. Below a symlink, as `/tmp` is on macOS, the excluded path was not recognised, and the file was sent. Each step is now named by its real folder, and every symlink among the steps is followed in turn (`TestWhatIsExcludedIsKnownByAnyPathToIt`). Writing that test showed a second way: a symlink outside the package that leads to the excluded one.
 The next tester saw that `..` after a symlink was still read as text, so a target is now walked name by name, as the system does.
+
+That refused a target such as `private/../reels`, which a model noted as a lead. A real folder that the target leaves again is no longer a step. A symlink in it still is (`TestASymlinkMayLeadOutOfAnExcludedFolderAgain`).

@@ -13,4 +13,4 @@ My first fix refused a pattern that matched nothing, if its last name fitted a n
 
 My second noted the paths that were left out, and refused if one was gone and a new path had its name. A third model broke that in three ways: a version in between, new files in the moved folder, and a new folder in the old place.
 
-So the condition is gone. The send notes the names of what it leaves out, and of their folders, and later versions keep them. A new path with such a name is refused, unless it is a folder that the same last step still reaches. I first spared any folder in which anything matched, and a fourth model hid one behind a second pattern. I did not follow files by inode, which a restore or a copy changes. A file that gets another name is sent, as it would be with the pattern typed. So is one that is taken out of an excluded folder, since such a folder is never listed.
+So the condition is gone. The send notes the names of what it leaves out, and of their folders, and later versions keep them. A new path with such a name is refused, unless it is a folder that the same last step still reaches. I first spared any folder in which anything matched, and a fourth model hid one behind a second pattern. [A later fix](renamed-excluded-folder-was-sent.md) covers new names. A file that is taken out of an excluded folder is sent, since such a folder is never listed.

@@ -1,7 +1,7 @@
 # An update deleted a file of the new version, or one that was put back
 - Rows: A10 of the list at 9f0f77b
 - Scripts: update-deletes-a-file-of-the-new-version, update-deletes-a-restored-file-unsaid, copy-keeps-a-cut-scene, used-copy-keeps-a-cut-scene, second-folder-keeps-a-cut-scene, killed-update-of-a-second-folder-keeps-a-cut-scene, undeletable-cut-file-stays-for-good, cut-file-stays-for-good-after-check, update-deletes-a-parts-file-unsaid
-- Tests: TestACutFileStaysOnlyIfTheUserMayHavePutItBack, TestANameThatOpensButIsNotListedIsFoundByItsFile, TestAFolderCanGoBackAVersionAndForwardAgain, TestACutFileGoesIfItHasNeverLeft
+- Tests: TestACutFileStaysOnlyIfTheUserMayHavePutItBack, TestANameThatOpensButIsNotListedIsFoundByItsFile, TestAFolderCanGoBackAVersionAndForwardAgain, TestACutFileGoesIfItHasNeverLeft, TestACutFileGoesThoughItsFolderHasBeenUsed, TestASurveysRoundingDoesNotSetARightClockBack
 - State: mended, but for a copy that can't be told from a folder with a restored file
 - Cost: if a version only cuts files, a copy that missed it keeps and names them unless its change times show that they never left
 
@@ -19,4 +19,8 @@ After a version that only cuts, a copy that missed it has the very bytes of a fo
 
 This is used only on ext4, XFS, Btrfs and F2FS, whose change times baton trusts already. Elsewhere, and for a copy that was made after that handoff, nothing tells the two cases apart: a fresh copy of a folder with a restored file is the same in every respect. There the rule holds that such a file stays, and is named.
 
-used-copy-keeps-a-cut-scene shows such a case, as an expected failure: a file was added to the cut file's subfolder. We considered accepting a folder whose change time equals its modification time, as adding a file leaves them. But a folder that is moved back from a backup and then gets a file looks just the same, and its restored file would be deleted.
+Adding a file to the cut file's subfolder also spoiled the proof. We considered accepting a folder whose change time equals its modification time, but one that is moved back from a backup and then gets a file looks just the same. A move sets the new parent's change time too, though. So a subfolder now passes if either time is old.
+
+baton's own work, such as a part, can change both. So a receive notes in the home which cut files have never left, before it changes anything. It names them by number and birth time, which no later copy shares. The note counts until the folder's next whole update.
+
+copy-keeps-a-cut-scene failed in about half of its runs. The sender dated its certificate by the roster's time, which has whole seconds, so the handoff seemed to precede the copy. It now uses its own clock if that agrees within the rounding.
