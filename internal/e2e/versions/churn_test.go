@@ -2,6 +2,7 @@ package versions_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -249,5 +250,45 @@ func TestARerunSaysWhatToDoIfBorrowedLotsAreLostAfterTheHandoff(t *testing.T) {
 		v3 := s.send("--replaces", v2.id)
 		equal(s, "the lender of the other stripes", v3.BorrowsFrom.String(), v1)
 		s.receive(s.bob, v3.id, s.TempDir())
+	})
+}
+
+// freezeInTurn has another of nine relays freeze for 8 s every 3.5 s, until stop is called.
+func (s *studio) freezeInTurn() (stop func()) {
+	ctx, cancel := context.WithCancel(s.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for n := 0; wait.Sleep(ctx, 3500*time.Millisecond) == nil; n += 4 {
+			relay := s.Relays()[n%9]
+			running.Go(func() {
+				err := relay.Pause()
+				time.Sleep(8 * time.Second)
+				if err := errors.Join(err, relay.Resume()); err != nil {
+					s.Error(err)
+				}
+			})
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// Two or three holders are silent in every count, and they are never the same ones. The clock is fake.
+func TestBorrowingKeepsUpWithRelaysThatFreezeInTurn(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		ct.Must(s.AddRelays(s.Context(), 9-len(s.Relays())))(s)
+		v1 := s.send("--to", "bob")
+		s.render(frame(5))
+		stop := s.freezeInTurn()
+		defer stop()
+		time.Sleep(9 * time.Second)
+		began := time.Now()
+		v2 := s.send("--replaces", v1.id)
+		equal(s, "it ends before six more relays have frozen", time.Since(began) < 21*time.Second, true)
+		stop()
+		equal(s, "its lender", v2.BorrowsFrom, v1.Delivery)
+		s.receive(s.bob, v2.id, s.TempDir())
 	})
 }

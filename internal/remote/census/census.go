@@ -3,6 +3,7 @@ package census
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -50,7 +51,7 @@ type Config struct {
 	Heard func(relay identity.ID, lied bool)
 }
 
-// A Census audits each relay at most once.
+// A Census audits each relay once, unless it is told to ask again.
 type Census struct {
 	Config
 	nonce   custody.Nonce
@@ -114,6 +115,18 @@ func (c *Census) Take(ctx context.Context) {
 		for _, h := range c.named {
 			c.ask(ctx, h.Peer, h.Record.Lots)
 		}
+	}
+	c.calls.Wait()
+}
+
+// AskAgain replaces the answers of some relays with what they say now. One that is now silent no longer counts.
+func (c *Census) AskAgain(ctx context.Context, relays iter.Seq[roster.Relay]) {
+	for relay := range relays {
+		c.mu.Lock()
+		delete(c.asked, relay.ID)
+		delete(c.answers, relay.ID)
+		c.mu.Unlock()
+		c.ask(ctx, relay.Peer(), delivery.LotSet{})
 	}
 	c.calls.Wait()
 }

@@ -42,18 +42,18 @@ func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error)
 	return s.beside(rec, lender.LotRoots, ticket), lender.Lots, nil
 }
 
-// CustodyOfLots is [Custody] for some lots of a delivery of the user's own, whether or not it has ended. An empty
-// set means all lots. Each is judged by whether it has so many copies.
-func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet, copies int) (census.Report, error) {
+// CustodyOfLots takes the census of [Custody] for some lots of a delivery of the user's own, whether or not it has
+// ended. An empty set means all lots. Each is judged by whether it has so many copies.
+func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet, copies int) (*census.Census, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
 	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Line()))
 	if err != nil {
-		return census.Report{}, err
+		return nil, err
 	}
 	c.Only, c.Copies = lots, copies
 	c.Take(ctx)
-	return c.Report(), context.Cause(ctx)
+	return c, context.Cause(ctx)
 }
 
 // lendersCensus returns the census of the lots that a patch borrows. own is the patch's own census.

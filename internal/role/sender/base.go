@@ -121,11 +121,11 @@ func (s *send) cantBorrow(lender, replaced *record.Record) string {
 // every stripe in which any lot lacks a copy.
 func (s *send) leaveShortStripes(ctx context.Context, lender *record.Record, base patch.Base) error {
 	s.Progress.Phase("asking the holders of the earlier version", 0)
-	held, err := s.custodyOf(ctx, lender, delivery.LotSet{})
+	count, err := s.custodyOf(ctx, lender, delivery.LotSet{})
 	if err != nil {
 		return err
 	}
-	g, left := base.Geometry, 0
+	held, g, left := count.Report(), base.Geometry, 0
 	for stripe := range g.Stripes() {
 		copies := held.Copies[g.Lot(stripe, 0):][:g.Width()]
 		if readable := slices.DeleteFunc(slices.Clone(copies), func(n int) bool { return n == 0 }); len(readable) >= g.Data && (s.badLoans == 0 || slices.Min(copies) >= held.Wanted) {

@@ -82,16 +82,19 @@ func (s *send) checkLendersHolders(ctx context.Context) error {
 	return err
 }
 
-func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delivery.LotSet) (census.Report, error) {
-	return progress.Await(ctx, s.Progress, func() (census.Report, error) {
+func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delivery.LotSet) (*census.Census, error) {
+	return progress.Await(ctx, s.Progress, func() (*census.Census, error) {
 		return recipient.CustodyOfLots(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: progress.New(s.Progress.Warn), Delivery: lender.ID, Records: s.records}, lots, s.Copies)
 	})
 }
 
 // tendLender orders the missing copies of the borrowed lots, until a census finds them all. It returns
-// errUnborrowed if some lots are lost. count takes the census, and may end the wait by returning no report.
-func (s *send) tendLender(ctx context.Context, count func(*refill) (*census.Report, error)) (err error) {
+// errUnborrowed if some lots are lost. worthWaiting is asked after each census that finds too few copies.
+func (s *send) tendLender(ctx context.Context, worthWaiting func() (bool, error)) (err error) {
 	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}, orderedAt: time.Now()}
+	defer f.calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for {
 		if f.lender, err = s.editor().own(ctx, s.attempt.lenderID()); err != nil {
 			return err
@@ -101,23 +104,23 @@ func (s *send) tendLender(ctx context.Context, count func(*refill) (*census.Repo
 			f.lots = s.patch.BorrowedLots(f.lender.Admitted.Geometry)
 		}
 		countedAt := time.Now()
-		held, err := count(f)
-		switch {
-		case err != nil || held == nil:
+		count, err := s.custodyOf(ctx, f.lender, f.lots)
+		if err != nil {
 			return err
-		case held.Verdict == placement.Safe:
+		}
+		if held := count.Report(); held.Verdict != placement.Safe {
+			if worth, err := worthWaiting(); err != nil || !worth {
+				return err
+			} else if held.Verdict == placement.Lost {
+				return errUnborrowed
+			}
+			s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
+		}
+		if whole, err := f.complete(ctx, count, countedAt); err != nil {
+			return err
+		} else if whole {
 			s.patch.lapses = countedAt.Add(tuning.ReceiptLife)
 			return nil
-		case held.Verdict == placement.Lost:
-			return errUnborrowed
-		}
-		s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
-		longest := time.Minute
-		if f.order(ctx, *held, countedAt) { // count often, so as not to miss the moment at which all copies exist
-			longest = tuning.ReceiptLife / 2
-		}
-		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(f.orderedAt)/4, longest)); err != nil {
-			return err
 		}
 	}
 }
@@ -131,41 +134,38 @@ func (r *run) awaitLender(ctx context.Context) error {
 	t := r.Home.Network.Timers
 	timeout := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(r.attempt.bytes())/newTryRate*float64(time.Second)))
 	began, earlier := time.Now(), r.attempt.Waited
-	return r.tendLender(ctx, func(f *refill) (*census.Report, error) {
-		held, err := r.custodyOf(ctx, f.lender, f.lots)
-		if err != nil || held.Verdict == placement.Safe {
-			return &held, err
-		}
+	return r.tendLender(ctx, func() (_ bool, err error) {
 		if r.attempt.Waited = earlier + time.Since(began); r.attempt.Waited > timeout {
 			err = errUnborrowed
 		}
-		return &held, cmp.Or(r.journal.save(r.attempt), err)
+		return true, cmp.Or(r.journal.save(r.attempt), err)
 	})
 }
 
 // uploadAndCount is [send.upload]. For a patch that borrows, it ends once the receipts for its own copies and for
 // the borrowed ones all count. The version is on record by then, so it waits as long as any upload would.
 func (s *send) uploadAndCount(ctx context.Context, known *record.Record) (Result, error) {
+	isAwaited := func() (bool, error) {
+		now, err := s.editor().own(ctx, s.attempt.id())
+		return err == nil && !now.Ended() && !now.Arrived(), err
+	}
 	for {
 		result, err := s.upload(ctx, known)
 		if err != nil || !s.attempt.patch().Borrows() {
 			return result, err
 		}
-		if wait.Since(s.patch.lapses) < 0 {
-			result.lapses = slices.MinFunc([]time.Time{result.lapses, s.patch.lapses}, time.Time.Compare)
+		if wait.Since(s.patch.lapses) >= 0 {
+			if err := s.tendLender(ctx, isAwaited); err != nil {
+				return Result{}, err
+			}
+		}
+		if result.lapses = slices.MinFunc([]time.Time{result.lapses, s.patch.lapses}, time.Time.Compare); wait.Since(result.lapses) < 0 {
 			return result, nil
 		}
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err
 		}
-		err = s.tendLender(ctx, func(*refill) (_ *census.Report, err error) {
-			var held recipient.CustodyReport
-			if result, held, err = s.count(ctx, known); result.Delivered {
-				held.Lent = nil
-			}
-			return held.Lent, err
-		})
-		if err != nil {
+		if result, _, err = s.count(ctx, known); err != nil { // on a slow line, only a count of both at once can be in time
 			return Result{}, err
 		} else if result.Safe || result.Delivered {
 			return result, nil
