@@ -31,14 +31,6 @@ func (g *Gate) Placed(o Offer, copies int) {
 	e.account.excess[o.ID] = int64(float64(e.charge.quota()) * float64(beyond) / float64(o.Copies*o.Geometry.Lots()))
 }
 
-// Overdrawn reports whether the invite of a delivery takes over twice its quota, with the copies beyond its
-// offers. Relays then take no more lots for any of its deliveries. The margin is for an honest package that just fits
-// its quota, and whose holders have all been replaced and have returned.
-func (g *Gate) Overdrawn(o Offer) bool {
-	e, admitted := g.offers[o.ID]
-	return admitted && o.Quota > 0 && min(e.account.live.quota(), o.Quota)+e.account.excess.total()-o.Quota > o.Quota
-}
-
 // An excess is the quota that an invite's deliveries take with the copies beyond their offers.
 type excess map[delivery.ID]int64
 

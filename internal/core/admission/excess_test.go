@@ -47,14 +47,3 @@ func TestAnExcessDoesNotHoldUpAHandoff(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-func TestAnInviteIsOverdrawnOnlyFarBeyondItsQuota(t *testing.T) {
-	first, next, others := withQuota(eves(1, 100e6), 200e6), withQuota(eves(2, 100e6), 200e6), withQuota(offer(3, 100e6), 200e6)
-	gate, admitted := gateWith(first, next, others), first.Copies*first.Geometry.Lots()
-	for _, times := range []int{2, 3, 4, 1} {
-		gate.Placed(first, times*admitted)
-		if gate.Overdrawn(next) != (times == 4) || gate.Overdrawn(others) {
-			t.Errorf("with %d times one offer's copies, its invite is overdrawn: %v, and another: %v", times, gate.Overdrawn(next), gate.Overdrawn(others))
-		}
-	}
-}

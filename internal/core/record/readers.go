@@ -20,10 +20,8 @@ type Readers struct {
 	// Closed turns Marks from a deny list into an allow list. That is needed for a withdrawn sender, whose key can
 	// sign a ticket for anyone and derive every link's key. So the list names a link's owner in place of the link,
 	// and being on it replaces a ticket.
-	Closed bool `cbor:"1,keyasint,omitzero"`
-	// Overdrawn says that the sender stores far more than its quota, so that relays take no more of its lots.
-	Overdrawn bool             `cbor:"4,keyasint,omitzero"`
-	Marks     codec.List[Mark] `cbor:"2,keyasint,omitempty"` // sorted
+	Closed bool             `cbor:"1,keyasint,omitzero"`
+	Marks  codec.List[Mark] `cbor:"2,keyasint,omitempty"` // sorted
 	// Vouched are the keys that a deputy has named, which are served without a ticket from the sender. The list is
 	// sorted. It is a pointer, so that a batch of empty answers stays within the memory limit of a [codec.List].
 	Vouched *codec.List[Mark] `cbor:"3,keyasint,omitempty"`
@@ -108,23 +106,19 @@ func (rs Readers) Vouches(id delivery.ID, key identity.ID) bool {
 	return (rs.Closed || vouched) && !rs.Bars(id, key)
 }
 
-// IsZero reports whether rs bar nobody from anything, and vouch for nobody.
-func (rs Readers) IsZero() bool { return !rs.Closed && !rs.Overdrawn && rs.Len() == 0 }
+// IsZero reports whether rs bar nobody, and vouch for nobody.
+func (rs Readers) IsZero() bool { return !rs.Closed && rs.Len() == 0 }
 
 // Equal reports whether both bar and vouch for the same keys.
 func (rs Readers) Equal(other Readers) bool {
-	return rs.Closed == other.Closed && rs.Overdrawn == other.Overdrawn && slices.Equal(rs.Marks, other.Marks) && slices.Equal(rs.vouched(), other.vouched())
+	return rs.Closed == other.Closed && slices.Equal(rs.Marks, other.Marks) && slices.Equal(rs.vouched(), other.vouched())
 }
 
 // AgreedReaders combines the answers of some nodes. The result bars a key if more than faulty answers bar it, and
 // vouches by the same rule. An answer's marks may be in any order.
 func AgreedReaders(answers []Readers, faulty int) Readers {
 	closed, change := 0, map[Mark]int{} // change: how many more answers bar a key than bar an unlisted key
-	overdrawn := 0
 	for _, answer := range answers {
-		if answer.Overdrawn {
-			overdrawn++
-		}
 		step := 1
 		if answer.Closed {
 			closed, step = closed+1, -1
@@ -133,7 +127,7 @@ func AgreedReaders(answers []Readers, faulty int) Readers {
 			change[mark] += step
 		}
 	}
-	agreed := Readers{Closed: closed > faulty, Overdrawn: overdrawn > faulty, Vouched: vouching(agreedVouched(answers, faulty))}
+	agreed := Readers{Closed: closed > faulty, Vouched: vouching(agreedVouched(answers, faulty))}
 	for mark, by := range change {
 		if barred := closed+by > faulty; barred != agreed.Closed {
 			agreed.Marks = append(agreed.Marks, mark)

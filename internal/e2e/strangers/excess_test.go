@@ -43,7 +43,8 @@ func TestASenderIsChargedForCopiesBeyondItsOffer(t *testing.T) {
 	ct.Check(t, honest())
 }
 
-func TestASenderFarBeyondItsQuotaCannotFillAnOfferThatWasAdmittedBefore(t *testing.T) {
+// The flood leaves what an honest sender has once its holders were all replaced twice, and have returned.
+func TestCopiesFarBeyondAQuotaHoldUpNoUploadThatIsAdmitted(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 9}, func(c console.Console) {
 		c.Write("file", 4e6)
 		u := invited(c.T, c.Cluster, "eve", "--quota", "8MB")
@@ -55,14 +56,10 @@ func TestASenderFarBeyondItsQuotaCannotFillAnOfferThatWasAdmittedBefore(t *testi
 			_, err := a.Reserve(c.Context(), relay, front.Reservation{Grant: earlier, Lots: []int{lot}})
 			return err
 		}
-		flooded := ct.Must(liar.Send(c.Context(), ct.Must(home.Open(u.Home))(c), "flood", c.Path("file"), []identity.ID{bob}, progress.From(c.Context())))(c)
+		ct.Must(liar.Send(c.Context(), ct.Must(home.Open(u.Home))(c), "flood", c.Path("file"), []identity.ID{bob}, progress.From(c.Context())))(c)
 		time.Sleep(2*a.Network.Timers.Audit + 5*time.Second)
 		ct.Check(c, place(0)) // the relay asks about a delivery once it has a lot of it
 		time.Sleep(2*a.Network.Timers.Gossip + 2*time.Second)
-		if err := place(1); err == nil || !strings.Contains(err.Error(), "over quota") {
-			c.Errorf("a further lot got %v", err)
-		}
-		ct.Check(c, u.Run(c.Context(), "cancel", flooded.String()).Err())
-		ct.Eventually(c, time.Minute, func() error { return place(1) })
+		ct.Check(c, place(1))
 	})
 }

@@ -129,17 +129,12 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed del
 	return nil
 }
 
-var errOverdrawn = wire.Full.Refuse("over quota: with the copies that you uploaded beyond those asked for, your deliveries take over twice your quota")
-
 // makeRoom charges a new lot to its sender's invite, if it is within its share. A lot that replaces a damaged copy
 // has been charged.
 func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	free, refusal := m.room(a, index)
 	if refusal != nil || m.lot(frame.Lot{Delivery: a.ID, Index: index}) != nil {
 		return refusal
-	}
-	if m.Overdrawn != nil && m.Overdrawn(a.ID) {
-		return errOverdrawn
 	}
 	if m.space == nil || m.now.After(m.spaceUntil) {
 		m.measureSpace(free)

@@ -42,9 +42,7 @@ func (l *liveTable) readers(id delivery.ID) record.Readers {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if row := l.rows[id]; row != nil {
-		readers := *row.Readers
-		readers.Overdrawn = l.gate.Overdrawn(row.Offer)
-		return readers
+		return *row.Readers
 	}
 	return record.Readers{}
 }

@@ -50,11 +50,6 @@ func (r *relay) vouches(id delivery.ID, key identity.ID) bool {
 	return r.admits(id, func(readers record.Readers) bool { return readers.Vouches(id, key) })
 }
 
-// overdrawn reports whether the record nodes find a delivery's sender far beyond its quota.
-func (r *relay) overdrawn(id delivery.ID) bool {
-	return !r.admits(id, func(readers record.Readers) bool { return !readers.Overdrawn })
-}
-
 // admits reports whether a delivery's readers pass a test. The record may have changed just now, so a refusal has
 // the record nodes asked, at most once in Timers.Gossip.
 func (r *relay) admits(id delivery.ID, test func(record.Readers) bool) bool {
