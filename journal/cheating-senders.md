@@ -36,5 +36,5 @@ A placement now names every lot that the sender has ever placed there, and a rel
 
 ## What is left
 
-The charge comes after the fact. A cheat that had all its offers admitted first could fill them up to the relays' own bound, so relays [now refuse an invite that is far beyond its quota](bugs/quota-and-month-used-up.md).
+The charge comes after the fact. A cheat that had all its offers admitted first can fill them up to the relays' own bound. A refusal of such invites was [built and taken out again](bugs/quota-and-month-used-up.md).
 Senders of b613c1b can still use up a relay's placements. Their lots then go to other relays, until that relay restarts or the send is run again with a later version.

@@ -9,9 +9,8 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | Rows | Cause | State | Cost |
 |---|---|---|---|
 | A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the run that showed it now loses nothing, but 100 unequal relays with lots 8 times too large can still lose one | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk |
-| B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A cheat is stopped at twice its quota, plus what it uploads in the 20 minutes that this takes | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay, and one optional field on the wire |
-| B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
-| D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | partly: reruns now end, but a correction still takes longer than it should while relays keep failing | a synced write for each count that finds a borrowed lot short |
+| B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
+| B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a cut of up to a tenth of the lender, or 2 MiB, still stays | a correction that cuts or changes more than a tenth of its base is uploaded whole |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | open. One cause is mended, which makes such lists about a fifth shorter | a client keeps up to 64 listed records in memory until their next read |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
@@ -70,6 +69,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | C11 | [A whole link was called mistyped, and some saved links were not read](link-beside-a-mention.md) | mended | none |
 | C12 (P14, P15, P16, and most of the smaller ones) | [The page dropped a warning, misnamed an ending and miscounted a part](page-small-false-words.md) | mended | none |
 | D1 | [A middle relay never stopped, once a relay that it spliced to had frozen](middle-relay-never-stops.md) | mended | none |
+| D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | mended | a synced write for each count that finds a borrowed lot short |
 | D3 | [A busy gateway starved a latecomer](gateway-shares-turns-not-bytes.md) | mended | a caller who leaves a gateway or a middle relay wastes the rest of one turn, at most 18 kB |
 | D3 | [Two downloads shut everybody else out of a gateway](gateway-keeps-first-comers.md) | mended. A gateway with fewer than five connections for each member at work can't give everyone a quorum at the same moment | a full gateway closes connections of whoever has most, and what was under way on them is sent again. A transfer that it has refused keeps to fewer connections for ten minutes. Members together have at most 10,240 connections, not 12,288 |
 | D5 | [A proxy's limit on connections stopped a transfer, with a false hint](proxy-limits-connections.md) | mended, for proxies that answer a further request with an HTTP status below 500. One that answers 503 or hangs up still looks like a node that is down | a refused address costs one more request to the proxy. A transfer that has met the limit keeps to fewer connections for ten minutes |

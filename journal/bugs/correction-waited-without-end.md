@@ -1,8 +1,8 @@
 # A correction waited for its lender without end
 - Rows: D2 of the list at 9f0f77b
-- Scripts: correction-never-gives-up-its-loan, correction-lags-while-relays-keep-failing (open)
-- Tests: TestRerunsShareTheWaitForBorrowedLots
-- State: partly: reruns now end, but a correction still takes longer than it should while relays keep failing
+- Scripts: correction-never-gives-up-its-loan, correction-lags-while-relays-keep-failing
+- Tests: TestRerunsShareTheWaitForBorrowedLots, TestBorrowingKeepsUpWithRelaysThatFreezeInTurn
+- State: mended
 - Cost: a synced write for each count that finds a borrowed lot short
 
 Found by a model that repeated a send with `--timeout 10m`. Each run began the wait of 18 minutes anew. The journal now keeps the time waited, and the number of failed loans. It keeps a duration and not a date, or a laptop that slept through the wait would upload everything for one missing copy.
@@ -21,3 +21,21 @@ We then wrote the open script, in which a correction took 53 s and a whole send 
 | Order a spare copy of every short lot | 7 to 10 s | 14 to 49 s in six runs |
 
 We kept none. The last helps, but still failed two of the six runs. It also doubles the copies that one absent relay costs, and those beyond a tenth of a delivery are charged to the sender's quota.
+
+## Where the time went
+
+We had blamed the length of a count. A trace of four real runs, which took 52 to 95 s, showed that most counts took 2 s, and that a send needed six to twelve or more of them.
+
+- Each count forgot the one before. The copies for two silent holders took a moment, but the next count asked everyone again, and found two others silent. So the send ended only once most lots had spare copies.
+- The send waited for every order's answer. One of the relays had usually frozen since the count, which cost 5 s, and made sure that the next count met other faults.
+- A copy that had arrived still counted as on its way, and so did one on a silent relay. A lot that then lacked another got no order until that copy was overdue, and this time doubled with each order.
+
+An upload has none of these faults, so the borrowed lots now follow its rule. Each holder's latest answer stands for up to ten seconds, and only the relays that owe a copy are asked again. One that is then silent stops counting at once, which meets the objection above. Orders go out in the background.
+After the handoff, the send tends the lender alone in the same way. It counts both deliveries together only if its own receipts have lapsed by then, as they do on a slow line.
+
+| | The Go test, in fake time | The script, on a busy machine |
+|---|---|---|
+| Before | 22 to 56 s in 12 runs | 52 to 95 s in 4 runs, all wrong |
+| After | 10.6 to 10.7 s in 20 runs | 9 to 22 s in 16 runs, all right |
+
+The whole sends beside those 16 took 2 to 10 s. A correction still waits for silent holders three times: before it reads, in its own roll call, and in the lender's count.
