@@ -52,20 +52,23 @@ func TestAHookIsToldOfEachChangeOfTheVerdict(t *testing.T) {
 		t.Helper()
 		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the end of "+told(), strings.HasSuffix(told(), want), true) })
 	}
-	eachRelay := func(do func(*cluster.Node) error) {
+	killRelays := func() {
 		for _, relay := range c.Relays() {
-			ct.Check(t, do(relay))
+			ct.Check(t, relay.Kill())
 		}
 	}
 	awaitLast("handed_off")
-	eachRelay((*cluster.Node).Kill)
+	killRelays()
+	awaitLast("unknown")
+	restore := ct.RestartWithoutLots(t, c, c.Relays()...)
 	awaitLast("lost")
 
 	// The next run knows what the last one has told.
 	waiting.Kill()
-	eachRelay(func(relay *cluster.Node) error { return relay.Restart(ctx) })
+	restore()
 	waiting = wait()
 	awaitLast("safe")
-	eachRelay((*cluster.Node).Kill)
+	killRelays()
+	ct.RestartWithoutLots(t, c, c.Relays()...)
 	awaitLast("lost")
 }

@@ -246,3 +246,27 @@ func TestALongListOnASlowLineGetsEveryVerdict(t *testing.T) {
 		console.Equal(c, "whether the list outlasted a query's time, at "+listing.Wall.String(), listing.Wall > 15*time.Second, true)
 	})
 }
+
+func TestHoldersThatTheRosterHasDroppedAreNoLoss(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
+		id := c.Send("film", 1e5, "--to bob --copies 1")
+		holder := ct.Must(c.AddRelays(c.Context(), 1))(c) // the roll call does not name it
+		c.Do("operator relay drain --dir $relay-0 --timeout 60s")
+		allSay := func(verdict baton.Verdict, lost, unknown int) {
+			c.Helper()
+			time.Sleep(10 * time.Minute)
+			console.Equal(c, "the verdict of custody", c.Custody("alice", id).Verdict, verdict)
+			console.Equal(c, "the verdict of status", c.Status("bob", id).Custody, verdict)
+			console.Equal(c, "the number of lost deliveries", c.Network().Lost, lost)
+			console.Equal(c, "the number of unknown deliveries", c.Network().Unknown, unknown)
+		}
+		c.Kill(holder...)
+		ct.Must(c.AddRelays(c.Context(), 1))(c)
+		allSay("unknown", 0, 1)
+		c.Omits(c.Do("operator network status --dir $net --json"), holder[0].ID)
+		ct.Fails(c, c.Try("bob receive --out ./in --timeout 1m", id), 75, "custody is unknown")
+		c.Do("operator network withdraw --dir $net volunteer-1 --undrained")
+		allSay("lost", 1, 0)
+	})
+}
