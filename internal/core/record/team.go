@@ -9,8 +9,9 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Vacancy returns an id that is nobody's key. Its revocation, at the Seq after one that leaves a team with nobody,
-// says that only those people were meant. Commit 9f0f77b would count it as a person if it had the same Seq.
+// Vacancy returns an id that is nobody's key. Its revocation, at the Seq after one that leaves a team or a link
+// with nobody, says that only those people were meant. Commit 9f0f77b would count it as a person if it had the
+// same Seq.
 func Vacancy(team string) identity.ID { return identity.ID(digest.Sum("vacancy", []byte(team))) }
 
 // TeamRevoked returns the Seq and the date of the latest revocation of a team itself: one that has left it with
@@ -25,8 +26,20 @@ func (r *Record) TeamRevoked(team string) (last int, _ time.Time) {
 		}
 		members[line.ID], emptied = true, max(emptied, line.RevokedAt)
 	}
+	return r.houseRevoked(team, members, emptied)
+}
+
+// LinkRevoked is like [Record.TeamRevoked], for the house of a link.
+func (r *Record) LinkRevoked(link Recipient) (last int, _ time.Time) {
+	if !link.Revoked {
+		return 0, time.Time{}
+	}
+	return r.houseRevoked(link.Link, map[identity.ID]bool{link.ID: true}, link.RevokedAt)
+}
+
+func (r *Record) houseRevoked(house string, members map[identity.ID]bool, emptied int) (last int, _ time.Time) {
 	for seq, keys := range r.revoked {
-		if seq >= emptied && slices.ContainsFunc(keys, func(key identity.ID) bool { return members[key] }) && !slices.Contains(r.revoked[seq+1], Vacancy(team)) {
+		if seq >= emptied && slices.ContainsFunc(keys, func(key identity.ID) bool { return members[key] }) && !slices.Contains(r.revoked[seq+1], Vacancy(house)) {
 			last = max(last, seq)
 		}
 	}

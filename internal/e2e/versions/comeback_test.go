@@ -175,3 +175,39 @@ func TestATeamOutlastsItsLastMember(t *testing.T) {
 		},
 	})
 }
+
+func TestAHouseWithOtherMembersOutlastsItsLinksOwner(t *testing.T) {
+	// Bob uses North's link to version 1, and Erin joins North in version 3.
+	staffed := func(c console.Console) []string {
+		v1 := sendFresh(c, "1", "--to carol --to-link North")
+		c.Receives("bob", v1.Links[0].Secret, "1/film")
+		v2 := sendFresh(c, "2", "--replaces", v1.id).id
+		return []string{v1.id, v2, sendFresh(c, "3", "--to carol --to-any North=bob,erin --replaces", v2).id}
+	}
+	leaves := func(versions ...int) func(console.Console) {
+		return func(c console.Console) {
+			ids := staffed(c)
+			for _, v := range versions {
+				c.Omits(c.Try("alice revoke", ids[v-1], "--to bob").Stderr, "still for North")
+			}
+			v4 := sendFresh(c, "4", "--replaces", ids[2]).id
+			c.Receives("erin", v4, "4/film")
+			ct.Fails(c, c.Try("bob receive --out ./late", v4), 3)
+			ct.Fails(c, c.Try("alice send ./4/film --to-any North=bob,erin --replaces", v4), 1, "you have revoked bob")
+
+			c.Do("alice revoke", ids[versions[0]-1], "--to North")
+			console.Equal(c, "the heirs at last", standing(c, sendFresh(c, "5", "--replaces", v4).id), "carol")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"revoked in every version":      leaves(3, 2, 1),
+		"revoked in the link's version": leaves(1),
+		"revoked as a team of one":      leaves(2),
+		"unless he may have its next link": func(c console.Console) {
+			ids := staffed(c)
+			v4 := sendFresh(c, "4", "--to carol --to-link North --replaces", ids[2]).id
+			c.Says(c.Try("alice revoke", ids[0], "--to bob").Stderr, "still for North")
+			console.Equal(c, "the heirs", standing(c, sendFresh(c, "5", "--replaces", v4).id), "carol")
+		},
+	})
+}

@@ -5,6 +5,7 @@ package sender
 //   - Whoever is revoked in any version is barred, until that is undone there, or the sender adds them to another.
 //   - A house is its name, be it a link or a team. Barring it bars whoever has used its link to any version.
 //   - A team is barred only by its name, and not by revoking its people.
+//   - Revoking a link's owner bars the house, unless a later version has given it other members.
 //   - A link of another house lets nobody back.
 
 import (
@@ -36,7 +37,9 @@ func (n entry) revocation() revocation { return revocation{n.in.ID, n.ID, n.Revo
 // ofHouse returns the revocation that bars a revoked entry's link or team, and its date. It is zero if there is none.
 func (n entry) ofHouse() (revocation, time.Time) {
 	if n.Link != "" {
-		return n.revocation(), n.LastRevoked()
+		if seq, date := n.in.LinkRevoked(n.Recipient); seq > 0 {
+			return n.revocation(), date
+		}
 	} else if n.Team != "" {
 		if seq, date := n.in.TeamRevoked(n.Team); seq > 0 {
 			return revocation{n.in.ID, record.Vacancy(n.Team), seq}, date
@@ -136,7 +139,7 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 }
 
 // vacancies returns the [record.Vacancy] of each team that has nobody left in known once keys are revoked, unless
-// the team itself is meant.
+// the team itself is meant, and that of each link whose house goes on.
 func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []identity.ID) {
 	seen := map[string]bool{"": true}
 	for _, key := range keys {
@@ -146,29 +149,56 @@ func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []ident
 			ids = append(ids, record.Vacancy(line.Team))
 		}
 		seen[line.Team] = true
+		if hasHouse(e.staffed, line.Link) && !seen[line.Link] {
+			ids, seen[line.Link] = append(ids, record.Vacancy(line.Link)), true
+		}
 	}
 	return ids
 }
 
+// staffedHouses returns the houses that go on when these people are revoked in known: the user has not named them,
+// and later versions have other members for them.
+func (e Editor) staffedHouses(all Series, known *record.Record, people []identity.ID) (houses []string) {
+	later, _ := all.only(func(version *record.Record) bool { return version.Number() > known.Number() }).entries()
+	for _, who := range people {
+		for _, line := range known.Lines(who) {
+			house := entry{Recipient: line}.house()
+			if house == "" || line.Signer() != who || hasHouse(e.Houses, house) {
+				continue
+			}
+			gone := slices.Concat(people, all.ownersOf(house))
+			isMember := func(n entry) bool { return sameHouse(n.Team, house) && !slices.Contains(gone, n.ID) }
+			// The leaver may be the one who has that link.
+			isUnusedLink := func(n entry) bool { return sameHouse(n.Link, house) && n.Owner == identity.ID{} }
+			if slices.ContainsFunc(later, isMember) && !slices.ContainsFunc(later, isUnusedLink) {
+				houses = append(houses, house)
+			}
+		}
+	}
+	return houses
+}
+
 // linkHouses returns the teams that keys leave with nobody, and that stand for a link which one of keys has used.
-// Revoking a link's owner revokes the house, whichever version it is done in.
+// Revoking a link's owner revokes the house, whichever version it is done in, unless the house is staffed.
 func (e Editor) linkHouses(all Series, known *record.Record, keys []identity.ID) (houses []string) {
 	emptied := e.vacancies(known, keys)
 	for _, key := range keys {
-		if line, _ := known.Line(key); slices.Contains(emptied, record.Vacancy(line.Team)) && slices.Contains(all.ownersOf(line.Team), key) {
+		line, _ := known.Line(key)
+		if slices.Contains(emptied, record.Vacancy(line.Team)) && slices.Contains(all.ownersOf(line.Team), key) && !hasHouse(e.staffed, line.Team) {
 			houses = append(houses, line.Team)
 		}
 	}
 	return houses
 }
 
-// isYetToBar reports whether a team is meant, and known has revoked at most its people.
-func (e Editor) isYetToBar(known *record.Record, team string) bool {
-	if !hasHouse(e.Houses, team) {
+// isYetToBar reports whether the house of a line is meant, and known has revoked at most its people.
+func (e Editor) isYetToBar(known *record.Record, line record.Recipient) bool {
+	n := entry{line, known}
+	if !hasHouse(e.Houses, n.house()) {
 		return false
 	}
-	seq, _ := known.TeamRevoked(team)
-	return seq == 0
+	by, _ := n.ofHouse()
+	return by == revocation{}
 }
 
 // ownersOf returns the people who have some version only by the link of a house.

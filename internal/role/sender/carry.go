@@ -121,7 +121,7 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 	if err != nil {
 		return err
 	}
-	gone := all.behind(known, keys, e.Houses)
+	gone := e.behind(all, known, keys)
 	err = e.renew(ctx, known, all, keys)
 	for _, other := range all.liveBeside(known) {
 		if sendEnded(other, slices.Concat(before, all)) {
@@ -146,7 +146,7 @@ func (e Editor) checkUnseen(ctx context.Context, known *record.Record, before, a
 		switch other := before.find(id); {
 		case all.find(id) != nil:
 		case other != nil && sendEnded(other, before):
-			e.warnIfStillFor(other, before.behind(known, keys, e.Houses))
+			e.warnIfStillFor(other, e.behind(before, known, keys))
 		default:
 			return fault.WithHint(fmt.Errorf("the revocation is in effect in delivery %s, but may not be in its correction %s: you are no longer a deputy of its sender", known.ID.Short(), id.Short()),
 				"ask the sender to revoke them there")
@@ -161,8 +161,8 @@ func (e Editor) renew(ctx context.Context, known *record.Record, all Series, key
 	holding := all.bars()
 	for _, b := range (Series{known}).bars() {
 		meant := slices.Contains(keys, b.ID) || slices.Contains(keys, b.Owner)
-		if b.person == (identity.ID{}) && b.Team != "" {
-			meant = meant && hasHouse(e.Houses, b.Team)
+		if b.person == (identity.ID{}) {
+			meant = meant && e.meansHouse(b.Recipient)
 		}
 		holds := func(other bar) bool { return other.revocation() == b.revocation() && other.person == b.person }
 		if meant && !slices.ContainsFunc(holding, holds) {
@@ -183,8 +183,8 @@ func (e Editor) renew(ctx context.Context, known *record.Record, all Series, key
 }
 
 // behind returns the people whom keys stand for in known, as To, and as Links the houses that have no other key there.
-// A team counts only if it is among houses.
-func (all Series) behind(known *record.Record, keys []identity.ID, houses []string) (gone Addressees) {
+// A house counts only if it is meant.
+func (e Editor) behind(all Series, known *record.Record, keys []identity.ID) (gone Addressees) {
 	for _, key := range keys {
 		for _, line := range known.Lines(key) {
 			if line.Signer() != (identity.ID{}) && !slices.ContainsFunc(known.Lines(line.Signer()), spared(keys)) {
@@ -194,12 +194,17 @@ func (all Series) behind(known *record.Record, keys []identity.ID, houses []stri
 			stays := func(other record.Recipient) bool {
 				return entry{Recipient: other}.house() == house && spared(keys)(other)
 			}
-			if (line.Link != "" || hasHouse(houses, house)) && !slices.Contains(gone.Links, house) && !slices.ContainsFunc(known.Recipients, stays) {
+			if e.meansHouse(line) && !slices.Contains(gone.Links, house) && !slices.ContainsFunc(known.Recipients, stays) {
 				gone.To, gone.Links = append(gone.To, all.ownersOf(house)...), append(gone.Links, house)
 			}
 		}
 	}
 	return gone
+}
+
+// meansHouse reports whether revoking a line is also aimed at its link or team.
+func (e Editor) meansHouse(line record.Recipient) bool {
+	return line.Link != "" && !hasHouse(e.staffed, line.Link) || hasHouse(e.Houses, line.Team)
 }
 
 // spared reports whether a line still stands once keys are revoked.

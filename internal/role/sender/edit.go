@@ -39,7 +39,8 @@ type Editor struct {
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
 	Houses    []string      // the teams and links that are revoked by their names
 
-	clock *follow.Clock // a send's, which has read the nodes' time with its roster
+	staffed []string      // see [Editor.staffedHouses]
+	clock   *follow.Clock // a send's, which has read the nodes' time with its roster
 }
 
 // A basis is what an edit starts from: a record that the user may edit, and the statements that may yet get onto it.
@@ -372,6 +373,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	if err != nil {
 		return err
 	}
+	e.staffed = e.staffedHouses(before, known.Record, once.To)
 	e.Houses = slices.Concat(e.Houses, e.linkHouses(before, known.Record, once.To))
 	if err = e.shutOut(ctx, known, once.To); err == nil {
 		return e.carryOver(ctx, known.Record, before, once.To)
@@ -380,7 +382,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	}
 	all, unread := e.Series(ctx, known.Record) // it is not too late for the other versions
 	for _, other := range all.liveBeside(known.Record) {
-		e.warnIfStillFor(other, all.behind(known.Record, once.To, e.Houses))
+		e.warnIfStillFor(other, e.behind(all, known.Record, once.To))
 	}
 	return errors.Join(err, unread)
 }
@@ -395,7 +397,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			active = append(active, who)
 		}
 		for _, line := range lines {
-			if !line.Revoked || live && known.open.MayName(line.ID) || e.isYetToBar(known.Record, line.Team) {
+			if !line.Revoked || live && known.open.MayName(line.ID) || e.isYetToBar(known.Record, line) {
 				active = append(active, line.ID)
 			}
 		}
@@ -419,7 +421,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 		recipient, _ := known.Recipient(who)
 		if !recipient.Revoked && slices.Contains(active, recipient.ID) {
 			return overtaken(id, "named "+who.String()+" again")
-		} else if e.isYetToBar(known.Record, recipient.Team) && addresseesOf(known.Record).teamAt(recipient.Team) < 0 {
+		} else if e.isYetToBar(known.Record, recipient) && addresseesOf(known.Record).teamAt(recipient.Team) < 0 {
 			return overtaken(id, "revoked only the people of "+printable.Text(recipient.Team))
 		}
 		if recipient.Collected || recipient.State == record.Complete {
