@@ -97,11 +97,25 @@ type Event struct {
 type eventLine struct {
 	Event
 	*printable.Path
+	Size *int64 `json:"bytes,omitempty"` // takes the place of Bytes, so that an unknown size is left out
+}
+
+// lacksSize reports whether e is about a send that has not got far enough to tell its size.
+func (e Event) lacksSize() bool { return e.Delivery != DeliveryID{} && e.Root == "" && e.Bytes == 0 }
+
+func (e Event) sizeText() string {
+	if e.lacksSize() {
+		return "unknown size"
+	}
+	return humanize.Bytes(uint64(e.Bytes))
 }
 
 // JSON returns e as commands and webhooks get it: one line.
 func (e Event) JSON() ([]byte, error) {
 	line := eventLine{Event: e}
+	if !e.lacksSize() {
+		line.Size = &e.Bytes
+	}
 	if e.Path != "" {
 		line.Path = new(printable.NewPath(e.Path))
 	}
@@ -117,7 +131,7 @@ func (c *Client) newEvent(e watch.Event) Event {
 		Recipient: optional(e.About, recipientOf), Unsigned: each(e.Late, recipientOf),
 		Path: e.Path, Title: cmp.Or(e.Title, label.Title), Name: label.Name, HashList: e.HashList,
 	}
-	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
+	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), shown.sizeText(), shown.sender())
 	if e.About != nil {
 		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, c.recipientIn(shown), s.Delivery.Short())
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/home/notify"
@@ -63,7 +61,7 @@ func (m Mail) compose(message notify.Message) (subject, text string, _ error) {
 		subject += fmt.Sprintf(": %.100s", cmp.Or(heading, "delivery "+e.Delivery.Short()))
 		field("Title", heading)
 		field("From", e.sender())
-		field("Size", humanize.Bytes(uint64(e.Bytes)))
+		field("Size", e.sizeText())
 		field("Delivery", e.Delivery.String())
 	}
 	if len(people) > 0 {

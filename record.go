@@ -20,7 +20,8 @@ type Status struct {
 	// FromWithdrawn says that the sender has no valid invite left. It is set only in the status of a single live
 	// delivery, and only for a recipient who has joined.
 	FromWithdrawn bool `json:"from_withdrawn,omitempty"`
-	// Bytes is the size of the files. In the first moments of a send only its home knows that, and any other has 0.
+	// Bytes is the size of the files. In the first moments of a send only its home knows that. Any other has 0, and
+	// so has a proof; see [Status.HasSize].
 	Bytes  int64 `json:"bytes"`
 	Copies int   `json:"copies"`
 	// Holders are the only relays that may hold the delivery, if the sender has set a restriction.
@@ -83,6 +84,9 @@ func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), re
 func (s Status) Having(version DeliveryID) []Recipient {
 	return each(s.internal().Having(deliveryID(version)), recipientOf)
 }
+
+// HasSize reports whether Bytes is known.
+func (s Status) HasSize() bool { return s.internal().HasSize() }
 
 // Arrived reports whether every recipient who is not revoked has signed. It is false if all are revoked.
 func (s Status) Arrived() bool { return s.head().Arrived() }

@@ -24,7 +24,7 @@ type edited struct {
 }
 
 func withoutLinks(status baton.Status, err error) (edited, error) {
-	return edited{titled: titled{Status: status}}, err
+	return edited{titled: titled{sized: withSize(status)}}, err
 }
 
 // editCommand returns a command that changes a delivery and prints its record.
@@ -55,7 +55,7 @@ func addCommand() *cobra.Command {
 	var who addressees
 	cmd := editCommand("add DELIVERY --to WHO[,WHO]", "Name more recipients, with no new upload", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		status, links, err := client.Add(ctx, delivery, who.parse())
-		return edited{titled{Status: status}, links}, err
+		return edited{titled{sized: withSize(status)}, links}, err
 	})
 	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if it is revoked or has lapsed.\n" +
 		"A new link lapses, or has a passphrase, only if this command says so."

@@ -16,19 +16,14 @@ import (
 
 // A titled is a status with the delivery's title and name, as far as this home knows them.
 type titled struct {
-	baton.Status
-	Size  *int64 `json:"bytes,omitempty"` // takes the place of Bytes, so that an unknown size is left out
+	sized
 	Title string `json:"title,omitempty"`
 	Name  string `json:"name,omitempty"`
 }
 
 func withTitle(client *baton.Client, s baton.Status) titled {
 	label := client.Label(s.Delivery)
-	shown := titled{Status: s, Title: label.Title, Name: label.Name}
-	if hasSize(s) {
-		shown.Size = &s.Bytes
-	}
-	return shown
+	return titled{withSize(s), label.Title, label.Name}
 }
 
 func (t titled) heading() string { return baton.Label{Title: t.Title, Name: t.Name}.Heading() }

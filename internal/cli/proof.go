@@ -15,7 +15,7 @@ import (
 )
 
 type savedProof struct {
-	baton.Status
+	sized
 	output.Path
 }
 
@@ -53,7 +53,7 @@ sent or received it with a much earlier version of baton needs that once.`,
 				return err
 			}
 			status := proof.Status
-			return output.For(cmd).Result("proof", savedProof{status, output.NewPath(out)},
+			return output.For(cmd).Result("proof", savedProof{withSize(status), output.NewPath(out)},
 				fmt.Sprintf("Wrote %s. It shows delivery %s as %s.", printable.Text(out), status.Delivery.Short(), status.Standing))
 		},
 	}
@@ -87,7 +87,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 			if err != nil {
 				return err
 			}
-			status := verified{Status: proof.Status, Epoch: proof.Signers.Epoch, Retired: proof.Signers.Epoch < proof.Signers.Present}
+			status := verified{sized: withSize(proof.Status), Epoch: proof.Signers.Epoch, Retired: proof.Signers.Epoch < proof.Signers.Present}
 			if files != "" {
 				if status.Files, err = verifyFiles(cmd, proof, files); err != nil {
 					return err
@@ -97,7 +97,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
-			return output.For(cmd).Result("status", status, statusText(titled{Status: status.Status})+status.Files.text())
+			return output.For(cmd).Result("status", status, statusText(titled{sized: status.sized})+status.Files.text())
 		},
 	}
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")
@@ -107,7 +107,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 }
 
 type verified struct {
-	baton.Status
+	sized
 	Epoch   uint64   `json:"epoch"`             // of the nodes that signed
 	Retired bool     `json:"retired,omitempty"` // the network's file has a later epoch
 	Files   *matched `json:"files,omitempty"`

@@ -12,7 +12,7 @@ import (
 )
 
 type savedReport struct {
-	baton.Status
+	sized
 	output.Path
 	CSV output.Path `json:"csv"`
 }
@@ -72,5 +72,5 @@ func saveReport(cmd *cobra.Command, proof *baton.Proof, out string, overwrite bo
 		return savedReport{}, err
 	}
 	page, table, err := made.Save(out, overwrite)
-	return savedReport{made.Status, output.NewPath(page), output.NewPath(table)}, err
+	return savedReport{withSize(made.Status), output.NewPath(page), output.NewPath(table)}, err
 }

@@ -44,11 +44,21 @@ func stateCell(s baton.Status) string {
 	return string(s.Standing)
 }
 
-// hasSize reports whether a delivery's size is known. In the first moments of its send, only that home knows it.
-func hasSize(s baton.Status) bool { return s.Bytes != 0 || len(s.Recipients) > 0 }
+// A sized is a status whose JSON leaves out an unknown size.
+type sized struct {
+	baton.Status
+	Size *int64 `json:"bytes,omitempty"` // takes the place of Bytes
+}
+
+func withSize(s baton.Status) sized {
+	if !s.HasSize() {
+		return sized{Status: s}
+	}
+	return sized{s, &s.Bytes}
+}
 
 func sizeText(s baton.Status) string {
-	if !hasSize(s) {
+	if !s.HasSize() {
 		return "unknown"
 	}
 	return units.Size(s.Bytes).String()

@@ -14,8 +14,9 @@ import (
 type card struct {
 	baton.Status
 	baton.Label
-	Signed int `json:"signed"`
-	Named  int `json:"named"`
+	Signed      int  `json:"signed"`
+	Named       int  `json:"named"`
+	SizeUnknown bool `json:"size_unknown,omitempty"`
 	// TeamSigned says that a member of the user's own team has signed.
 	TeamSigned bool `json:"team_signed,omitempty"`
 	// EarlierIn is where the user has received an earlier version. Only a single delivery's card has it.
@@ -26,7 +27,7 @@ func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
 	teamSigned := status.Partial && slices.ContainsFunc(status.Recipients, func(r baton.Recipient) bool { return r.Team != nil && r.Standing == baton.Complete })
-	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned}
+	return card{Status: status, Label: label, Signed: signed, Named: named, SizeUnknown: !status.HasSize(), TeamSigned: teamSigned}
 }
 
 // A line is a card in a list, with only the names of its recipients.

@@ -2,6 +2,7 @@ package versions_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,17 @@ func TestNothingIsAssumedOfASendThatHasOnlyMadeItsOffer(t *testing.T) {
 		equal(s, "its version", v2.Version, 0)
 		s.run(&twin, []string{"status", v2.Delivery.String()}, "unknown")
 		equal(s, "whether another home gives a size", strings.Contains(twin.JSON(s.Context(), "status", v2.Delivery.String()).Stdout, `"bytes"`), false)
+		proof, page := filepath.Join(s.TempDir(), "proof"), filepath.Join(s.TempDir(), "page.html")
+		for _, command := range [][]string{
+			{"proof", v2.Delivery.String(), "--out", proof},
+			{"verify", proof, "--network", filepath.Join(s.Dir, "network.json")},
+			{"report", v2.Delivery.String(), "--out", page},
+		} {
+			run := s.alice.JSON(s.Context(), command...)
+			ct.Check(s, run.Err())
+			equal(s, "whether "+command[0]+" gives a size", strings.Contains(run.Stdout, `"bytes"`), false)
+		}
+		equal(s, "whether the report calls it empty", strings.Contains(string(ct.Must(os.ReadFile(page))(s)), "0 bytes"), false)
 		adding := s.alice.Start(s.Context(), "add", v2.Delivery.String(), "--to", "dave")
 		time.Sleep(2 * time.Second)
 		far.Host.Reconnect()

@@ -48,6 +48,9 @@ func (v Viewer) sizeOf(r *record.Record) int64 {
 	return sender.SizeOf(v.home, r.ID)
 }
 
+// HasSize reports whether Bytes is known; see [Viewer.sizeOf].
+func (s Status) HasSize() bool { return s.Bytes != 0 || len(s.Recipients) > 0 }
+
 // An Edition is one of the versions of a package.
 type Edition struct {
 	Version  int          `json:"version"`

@@ -6,7 +6,7 @@ import { custodyCard } from "./custody.js";
 import { button, fill, h, icon, latest, loading, notice, problem, single } from "./dom.js";
 import { evidenceCard } from "./evidence.js";
 import { filesCard } from "./files.js";
-import { called, heading, order, senderOf, size, when } from "./format.js";
+import { called, heading, order, senderOf, sizeOf, when } from "./format.js";
 import { historyCard } from "./history.js";
 import { holdersText } from "./holders.js";
 import { askReceive } from "./receive.js";
@@ -24,7 +24,7 @@ function facts(d) {
     d.from !== me.id && fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)], d.from_name && d.from_member && d.from_member !== d.from_name && h("bdi.dim", `, admitted as ${d.from_member}`)),
     d.version && fact("Version", String(d.version)),
     d.as_deputy && fact("Your part", "The sender's deputy"),
-    fact("Size", size(d.bytes)),
+    fact("Size", sizeOf(d)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
     d.held_only_on && fact("Held only", h("bdi", holdersText(d.held_only_on))),
     !d.partial && d.named > 0 && fact("Signed", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()}`));

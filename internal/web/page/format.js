@@ -9,6 +9,9 @@ export function size(bytes) {
   return `${bytes.toLocaleString(undefined, { maximumFractionDigits: unit > 0 && bytes < 100 ? 1 : 0 })} ${units[unit]}`;
 }
 
+// In the first moments of a send, only its home knows the delivery's size.
+export const sizeOf = (d) => (d.size_unknown ? "unknown" : size(d.bytes));
+
 const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 export const when = (time) => (time ? dates.format(new Date(time)) : "");

@@ -3,7 +3,7 @@ import { events, get, manages, repeat } from "./api.js";
 import { board, uploadOf } from "./board.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
 import { saveButton } from "./evidence.js";
-import { fold, heading, senderOf, size, some, when } from "./format.js";
+import { fold, heading, senderOf, sizeOf, some, when } from "./format.js";
 import { canReceive, deliveryBadge, inboxBadge, isHeld } from "./states.js";
 import { strangerBadge } from "./stranger.js";
 import { dangerOf } from "./verdicts.js";
@@ -38,7 +38,7 @@ export function listView(signal, name) {
   let filter = "", unsigned = false;
   const row = (d) => h("tr",
     h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), d.version && h("span.dim", ` · version ${d.version}`), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
-    h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
+    h("td", box.people(d)), h("td.figure", sizeOf(d)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
     if (unsigned && !filter) return empty("No receipt is missing", "Everyone has signed for what you handed off, unless you cancelled or replaced it.");
