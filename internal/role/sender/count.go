@@ -30,9 +30,11 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	}
 	quiet := progress.New(s.Progress.Warn) // asking again must not count as progress
 	err = s.Progress.Retry(ctx, func() (err error) {
-		began, stop := time.Now(), timePauses()
+		counting, stop := context.WithCancel(ctx)
+		defer stop()
+		began, pauses := time.Now(), wait.Pauses(counting, time.Second)
 		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
-		paused := stop()
+		paused := pauses()
 		awake, life := wait.Since(began)-paused, tuning.ReceiptLife
 		if awake > life { // the user's line is slow
 			life = min(life+awake, tuning.LongestLife)
@@ -55,27 +57,4 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	}
 	result.Copies, result.Safe = min(held.MinCopies, held.Wanted), held.Verdict == placement.Safe
 	return result, held, err
-}
-
-// timePauses adds up the times for which this program is stopped or its computer sleeps, until stop is called.
-func timePauses() (stop func() time.Duration) {
-	const tick, least = 100 * time.Millisecond, time.Second
-	ctx, cancel := context.WithCancel(context.Background())
-	total, last := make(chan time.Duration), time.Now()
-	go func() {
-		var paused time.Duration
-		for more := true; more; {
-			more = wait.Sleep(ctx, tick) == nil
-			now := time.Now()
-			if gap := wait.Since(last); gap > least {
-				paused += gap
-			}
-			last = now
-		}
-		total <- paused
-	}()
-	return func() time.Duration {
-		cancel()
-		return <-total
-	}
 }

@@ -179,19 +179,27 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 
 // Deadline is like [Tracker.Limit], for short work: the context ends after total, however many phases there were. It
 // lasts longer only while each Advance comes within gap of the one before, or by the excused time. Once a try has
-// failed no time is excused, since the next try moves the same bytes again.
+// failed no time is excused, since the next try moves the same bytes again. Nor is any while the program has been
+// kept from running for most of the time, since then neither the line nor the size of the answers is what is slow.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	t.mu.Lock()
 	began, before := time.Now(), t.excused
 	t.mu.Unlock()
-	return t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
+	running, stop := context.WithCancel(ctx)
+	paused := wait.Pauses(running, leastPause)
+	ctx, cancel := t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
 		left := total - time.Since(began)
-		if t.retried.Before(began) {
+		if t.retried.Before(began) && 2*paused() <= time.Since(began) {
 			left += t.excused - before
 		}
 		return max(left, time.Until(t.advanced.Add(gap)))
 	})
+	context.AfterFunc(ctx, stop)
+	return ctx, cancel
 }
+
+// leastPause is longer than the program's own work holds up a timer.
+const leastPause = 75 * time.Millisecond
 
 const (
 	// QueryTime keeps a query within the promised 15 s.
