@@ -127,6 +127,8 @@ type ReadRequest struct {
 	Check bool `cbor:",omitempty"`
 	// Open asks the node to include a sender's edits that are not yet on record.
 	Open bool `cbor:",omitempty"`
+	// Aside adds to those the cancellations that [record.ReplicaState.SetAside] hides. Commit 9f0f77b does not know it.
+	Aside bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.
 	For identity.ID `cbor:",omitzero"`
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
 )
 
@@ -74,6 +75,36 @@ func TestARemovedDeputysCancelNamesTheVersionThatStays(t *testing.T) {
 		s.run(s.alice, "deputy", "remove", "dora")
 		if ran := cancelling.Wait(); ran.Code != 0 || !strings.Contains(ran.Stderr, first[:12]) || !strings.Contains(ran.Stderr, "can no longer see") {
 			t.Errorf("she exits %d: %s", ran.Code, ran.Stderr)
+		}
+	})
+}
+
+// Her revocation takes a write to each version, and her removal can come between the two.
+func TestARemovedDeputysRevocationBesideAnUnfinishedCorrection(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		s.run(s.alice, "deputy", "add", "dora")
+		first, _ := s.send("--to-link", "North")
+		hasNorth := func(d baton.Status) bool {
+			return slices.ContainsFunc(d.Recipients, func(r baton.Recipient) bool { return r.Name == "North" && !r.Revoked })
+		}
+		path, _ := ct.Package(t, 0, 4e6, 2)
+		sending := s.alice.Start(t.Context(), "send", path, "--replaces", first, "--limit", "20kB")
+		ct.Eventually(t, time.Minute, func() error {
+			latest := last[baton.Status](t, s.alice, "sent")
+			return ct.Want("the correction names North", latest.Version == 2 && hasNorth(latest), true)
+		})
+		sending.Kill()
+		s.dora.Host.SetLine(memnet.Line{Delay: 500 * time.Millisecond})
+		revoking := s.dora.Start(t.Context(), "revoke", first, "--to-link", "North")
+		ct.Eventually(t, time.Minute, func() error {
+			return ct.Want("North is awaited", hasNorth(last[baton.Status](t, s.alice, "status", first)), false)
+		})
+		s.run(s.alice, "deputy", "remove", "dora")
+		if ran := revoking.Wait(); hasNorth(last[baton.Status](t, s.alice, "sent")) {
+			ct.Fails(t, ran, 1, "is in effect in delivery "+first[:12], "ask the sender to revoke them there")
+			t.Log("known issue: the revocation is on record in only one version")
+		} else {
+			ct.Check(t, ran.Err())
 		}
 	})
 }

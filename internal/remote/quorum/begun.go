@@ -14,8 +14,8 @@ import (
 )
 
 // BeganToCancel reports whether any node that answers shows an unfinished cancellation by deputy. A quorum would not
-// do, since a single node's vote spreads as the others restart.
-func (c *Client) BeganToCancel(ctx context.Context, id delivery.ID, deputy identity.ID) bool {
+// do, since a single node's vote spreads as the others restart. If her removal is settled, the nodes show it only on request.
+func (c *Client) BeganToCancel(ctx context.Context, id delivery.ID, deputy identity.ID, settled bool) bool {
 	c = c.now()
 	ctx, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
@@ -24,7 +24,7 @@ func (c *Client) BeganToCancel(ctx context.Context, id delivery.ID, deputy ident
 		return err == nil && cancellation.Delivery == id && m.Author.ID() == deputy
 	}
 	for reply, err := range wait.Each(c.net.Records, func(node network.Peer) (wire.ViewReply, error) {
-		return do(ctx, c, node, wire.RecordView, wire.ReadRequest{Delivery: id, Brief: true, Share: true, Open: true})
+		return do(ctx, c, node, wire.RecordView, wire.ReadRequest{Delivery: id, Brief: true, Share: true, Open: true, Aside: settled})
 	}) {
 		if err == nil && slices.ContainsFunc(reply.Open, hers) {
 			return true

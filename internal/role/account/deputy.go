@@ -126,6 +126,9 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	} else if err != nil {
 		return Deputy{}, err
 	}
+	if err := a.endMissedCancels(ctx, all, id); err != nil {
+		return Deputy{}, err
+	}
 	word := all[id].Next(id, false, a.Now(ctx))
 	if err := a.depute(ctx, word); err != nil {
 		return Deputy{}, err
@@ -214,14 +217,13 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	if err != nil {
 		return Party{}, nil, err
 	}
-	var room atomic.Int64 // dead cancels must leave places for deputies
-	room.Store(int64(record.MaxDeputations/2 - len(all)))
+	endCancel := a.cancelEnder(all, id, word.Time)
 	added, err := onEach(ctx, a, live, func(ctx context.Context, live delivery.ID) (_ []Addition, unsettled error) {
 		// Once a removal is settled, any edit that a node shows as begun is harmless, or that node is lying.
 		if !word.Settled {
 			unsettled = a.Editor().Settle(ctx, live, id)
-			if unsettled == nil && a.Records.BeganToCancel(ctx, live, id) && room.Add(-1) >= 0 {
-				unsettled = a.depute(ctx, record.Deputation{}.Next(record.DeadCancel(id, live), true, record.Claimed(word.Time)))
+			if unsettled == nil {
+				unsettled = endCancel(ctx, live)
 			}
 		}
 		added, err := a.additions(ctx, live, id)
@@ -240,6 +242,35 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	}
 	former, err := a.describeDeputy(ctx, id, 0)
 	return former.Party, added, err
+}
+
+// cancelEnder returns a function that makes a removed deputy's unfinished cancel of a delivery dead. It is only for
+// a cancel that is known to lack a quorum's votes.
+func (a *Account) cancelEnder(all map[identity.ID]record.Deputation, deputy identity.ID, removed int64) func(context.Context, delivery.ID) error {
+	var room atomic.Int64 // dead cancels must leave places for deputies
+	room.Store(int64(record.MaxDeputations/2 - len(all)))
+	return func(ctx context.Context, id delivery.ID) error {
+		mark := record.DeadCancel(deputy, id)
+		if all[mark].Removed || !a.Records.BeganToCancel(ctx, id, deputy, all[deputy].Settled) || room.Add(-1) < 0 {
+			return nil
+		}
+		return a.depute(ctx, record.Deputation{}.Next(mark, true, record.Claimed(removed)))
+	}
+}
+
+// endMissedCancels runs before a deputy is named again, which would bring back a cancel whose only vote was on a
+// node that was down during her removal.
+func (a *Account) endMissedCancels(ctx context.Context, all map[identity.ID]record.Deputation, deputy identity.ID) error {
+	if !all[deputy].Settled {
+		return nil
+	}
+	live, err := a.liveSent(ctx)
+	if err != nil {
+		return err
+	}
+	endCancel := a.cancelEnder(all, deputy, all[deputy].Time)
+	_, err = onEach(ctx, a, live, func(ctx context.Context, id delivery.ID) ([]struct{}, error) { return nil, endCancel(ctx, id) })
+	return err
 }
 
 // additions returns whom a deputy has named in a delivery, or in an earlier version from which it has inherited them.

@@ -87,12 +87,17 @@ func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtes
 	return d, dora, func() error { return n.removeDeputy(dora) }
 }
 
-func (n *testNet) removeDeputy(deputy *recordtest.Member) error {
+func (n *testNet) alicesAccount() *account.Account {
 	h := n.editor().Home
 	h.Member = n.alice.Membership
 	alice := account.New(h, transport.NewLine(0, 0), progress.New(func(warning string) { n.t.Log(warning) }))
-	defer alice.Close()
 	alice.Records = n.as(n.alice)
+	return alice
+}
+
+func (n *testNet) removeDeputy(deputy *recordtest.Member) error {
+	alice := n.alicesAccount()
+	defer alice.Close()
 	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	defer cancel()
 	_, _, err := alice.RemoveDeputy(ctx, deputy.ID().String())

@@ -69,7 +69,9 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 		if err != nil {
 			return reply, nil, err
 		}
-		reply.Open = open.Unsettled()
+		if reply.Open = open.Unsettled(); request.Aside {
+			reply.Open = rs.Unsettled()
+		}
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: slice, Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
