@@ -114,7 +114,12 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 }
 
 func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
-	// The folder office/fees is missing from version 2. In version 3 it may be back at the path to, beside a new one in its old place.
+	t.Run("in the next version", func(t *testing.T) { playMoves(t, false) })
+	t.Run("after a version without them, beside a new folder in their old place", func(t *testing.T) { playMoves(t, true) })
+}
+
+func playMoves(t *testing.T, later bool) {
+	// The folder office/fees moves to the path to, or is deleted. Either way the correction has a new file.
 	story := func(pattern, to string) func(console.Console) {
 		return func(c console.Console) {
 			c.Write("reel/script.pdf", 10)
@@ -123,12 +128,20 @@ func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
 			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude", pattern).Delivery.String()
 			ct.Check(c, os.RemoveAll(c.Path("reel/office")))
 			c.Write("reel/notes.pdf", 10)
-			v1 = console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
+			if later {
+				v1 = console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
+			}
 			again := ""
 			if to != "" {
-				c.Write("reel/office/fees/pay.pdf", 0)
+				if later {
+					c.Write("reel/office/fees/pay.pdf", 0)
+				}
 				c.Write("reel/"+to+"/pay.pdf", 10)
-				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "may be what it left out", "--no-exclude")
+				suspect := to
+				if pattern == "*/fees" { // the folder that held it is met first
+					suspect = strings.TrimSuffix(to, "/fees")
+				}
+				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "reel/"+suspect, "may be what it left out", "--no-exclude")
 				again = "--exclude pay.pdf"
 			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1, again).Delivery.String())
