@@ -110,3 +110,23 @@ func TestAClockThatIsSetDuringAnUploadMisdatesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Two record nodes answer before Bob's clock is put right, and the third after it.
+func TestAClockThatIsSetWhileTheRosterIsReadMisdatesNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3, Records: 4}), t.Context()
+	alice, bob, clock := c.User("alice"), *c.User("bob"), ct.Must(chaos.NewClock(file(t, "clock", "")))(t)
+	bob.Binary, bob.Env = ct.Must(chaos.BuildWithClock(ctx, t.TempDir()))(t), []string{clock.Variable()}
+	id, nodes := run(t, alice, "send", file(t, "reel", "take one"), "--to", "bob").Delivery, c.Records()
+	ct.Check(t, errors.Join(nodes[0].Kill(), nodes[1].Pause(), clock.Set(-24*time.Hour)))
+	download := bob.Start(ctx, "receive", id, "--out", t.TempDir())
+	time.Sleep(time.Second)
+	ct.Check(t, errors.Join(clock.Set(0), nodes[1].Resume(), download.Wait().Err()))
+	log := ct.Must(cluster.Lines[baton.LogEntry](alice.JSON(ctx, "log", id)))(t)
+	for _, e := range log {
+		if time.Until(e.Time).Abs() > time.Hour {
+			t.Errorf("%s is dated %s", e.Kind, e.Time)
+		}
+	}
+	ct.Check(t, ct.Want("the last line", log[len(log)-1].Kind, baton.EventSigned))
+}

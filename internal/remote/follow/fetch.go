@@ -37,6 +37,7 @@ type Survey struct {
 	Unknown     int               // likewise, of the deliveries that may be lost, since holders are silent
 	Checked     *custody.Overview // likewise; nil if too few nodes say what their verdicts rest on
 	ClockOffset time.Duration     // of this machine from most record nodes; see [ClockWarning]
+	Time        Reading           // of most record nodes
 }
 
 // An Answer is one record node's part in a [Survey].
@@ -153,7 +154,7 @@ func (s *nodeView) answer(o outcome, took time.Duration) Answer {
 	if o.err != nil {
 		return Answer{Peer: s.peer, Err: o.err}
 	}
-	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, Backlog: o.reply.Backlog, Unknown: o.reply.Unknown, Checked: o.reply.Checked, RoundTrip: took, ClockOffset: s.offset}
+	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, Backlog: o.reply.Backlog, Unknown: o.reply.Unknown, Checked: o.reply.Checked, RoundTrip: took, ClockOffset: s.clock.offset()}
 }
 
 // decided reports whether more views would add little: enough are settled, or
@@ -183,7 +184,8 @@ func (v *views) turnedAway(survey Survey) error {
 
 func (v *views) conclude(survey Survey) (Survey, error) {
 	v.merge()
-	survey.Roster, survey.ClockOffset = v.merged, v.clockOffset()
+	survey.Roster, survey.Time = v.merged, v.clock()
+	survey.ClockOffset = survey.Time.offset()
 	if !v.enough() {
 		if err := v.turnedAway(survey); err != nil {
 			return survey, err

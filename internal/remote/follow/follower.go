@@ -215,7 +215,7 @@ func (f *Follower) lately(at time.Time) bool {
 }
 
 func (f *Follower) warnOfClock() {
-	warning := ClockWarning(f.views.clockOffset())
+	warning := ClockWarning(f.views.clock().offset())
 	if warning != "" && !f.clockOff {
 		f.config.Log.Warn("the clock is off", "detail", warning)
 	}

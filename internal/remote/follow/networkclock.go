@@ -25,26 +25,42 @@ type Clock struct {
 	Network *network.Network
 	Client  *transport.Client
 
-	mu     sync.Mutex
-	offset time.Duration // of this machine from the nodes
-	readAt time.Time
+	mu   sync.Mutex
+	last Reading
 }
 
-// Set takes a fresh [Survey.ClockOffset].
-func (c *Clock) Set(offset time.Duration) {
+// A Reading is the record nodes' time, with the moment at which it was heard. It stays right if this machine's clock
+// is set afterwards. The zero Reading tells this machine's time.
+type Reading struct{ told, at time.Time }
+
+func heardNow(told time.Time) Reading { return Reading{told, time.Now()} }
+
+// timeAt returns the nodes' time at a moment of this run.
+func (r Reading) timeAt(now time.Time) time.Time {
+	if r.at.IsZero() {
+		return now.Round(0)
+	}
+	return r.told.Add(now.Sub(r.at))
+}
+
+// offset returns how far this machine's clock is ahead now.
+func (r Reading) offset() time.Duration {
+	now := time.Now()
+	return now.Sub(r.timeAt(now))
+}
+
+// Set takes a [Survey.Time].
+func (c *Clock) Set(reading Reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.offset, c.readAt = offset, time.Now()
+	c.last = reading
 }
 
 // Guess returns the time according to the last reading, or this machine's time if there is none. It makes no call.
 func (c *Clock) Guess() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.readAt.IsZero() {
-		return time.Now().Round(0)
-	}
-	return c.readAt.Add(time.Since(c.readAt) - c.offset).Round(0)
+	return c.last.timeAt(time.Now())
 }
 
 // FineGuess is [Clock.Guess], but gives this machine's own time if the reading does not show that to be wrong. A
@@ -61,7 +77,7 @@ func (c *Clock) FineGuess() time.Time {
 func (c *Clock) Now(ctx context.Context) time.Time {
 	if !c.fresh() {
 		if now, err := AskTime(ctx, c.Network, c.Client); err == nil {
-			c.Set(time.Since(now))
+			c.Set(heardNow(now))
 		}
 	}
 	return c.Guess()
@@ -70,6 +86,6 @@ func (c *Clock) Now(ctx context.Context) time.Time {
 func (c *Clock) fresh() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	passed := time.Since(c.readAt)
-	return passed < clockLife && (time.Since(c.readAt.Round(0))-passed).Abs() < leastStep
+	passed := time.Since(c.last.at)
+	return passed < clockLife && (time.Since(c.last.at.Round(0))-passed).Abs() < leastStep
 }

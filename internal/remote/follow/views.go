@@ -24,7 +24,7 @@ type nodeView struct {
 	at      roster.Cursor
 	fresh   bool // the node answered its last call
 	settled bool
-	offset  time.Duration // of this machine's clock from the node's
+	clock   Reading
 
 	// changed has the relays named in deltas since the last merge, or is nil if the whole view must be merged.
 	// counted is the node's status at that merge.
@@ -41,7 +41,7 @@ const mostChanged = 4096
 // merge could now come out differently.
 func (s *nodeView) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
 	changed = !s.fresh || s.settled != reply.Settled
-	s.fresh, s.settled, s.offset = true, reply.Settled, time.Since(time.Unix(reply.Time, 0))
+	s.fresh, s.settled, s.clock = true, reply.Settled, heardNow(time.Unix(reply.Time, 0))
 	overtaken := s.at != from && (s.at.Epoch != reply.At.Epoch || s.at.Version >= reply.At.Version)
 	if overtaken {
 		return changed, nil
@@ -94,19 +94,20 @@ func (v *views) merge() {
 	}
 }
 
-// clockOffset returns how far this machine's clock is ahead of most record nodes'.
-func (v *views) clockOffset() time.Duration {
-	var offsets []time.Duration
+// clock returns the median of the record nodes' clocks.
+func (v *views) clock() Reading {
+	var readings []Reading
 	for _, s := range v.sources {
 		if s.fresh {
-			offsets = append(offsets, s.offset)
+			readings = append(readings, s.clock)
 		}
 	}
-	if len(offsets) <= 2*v.net.Faulty {
-		return 0
+	if len(readings) <= 2*v.net.Faulty {
+		return Reading{}
 	}
-	slices.Sort(offsets)
-	return offsets[len(offsets)/2]
+	now := time.Now()
+	slices.SortFunc(readings, func(a, b Reading) int { return b.timeAt(now).Compare(a.timeAt(now)) })
+	return readings[len(readings)/2]
 }
 
 // ClockWarning describes an offset of this machine's clock from the record nodes' clocks. It returns "" for an offset

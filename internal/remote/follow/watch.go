@@ -99,7 +99,7 @@ func (f *Follower) take(l *connection, from roster.Cursor, reply wire.WatchReply
 	_, wasListed := l.view[self]
 	changed, err := l.take(from, reply)
 	_, listed := l.view[self]
-	if changed || f.clockOff != (l.offset.Abs() > wire.ClockTolerance) {
+	if changed || f.clockOff != (l.clock.offset().Abs() > wire.ClockTolerance) {
 		f.remerge.Raise()
 	}
 	if reply.CheckIn && l.checkInErr == nil {

@@ -70,10 +70,12 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 		return nil, err
 	}
 	slices.SortStableFunc(acts, func(a, b record.Act) int { return cmp.Compare(turnOf(a), turnOf(b)) })
-	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}, appointed: map[identity.ID]time.Time{}}
+	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}, signed: map[identity.ID]time.Time{}, appointed: map[identity.ID]time.Time{}}
 	for _, act := range acts {
 		if _, is := act.Body.(statement.Collected); is {
 			reader.collected[act.Author] = act.Time
+		} else if _, is := act.Body.(statement.Complete); is {
+			reader.signed[act.Author] = act.Time
 		} else if b, is := act.Body.(statement.Appointment); is {
 			reader.appointed[b.Deputy.ID] = cmp.Or(reader.appointed[b.Deputy.ID], act.Time)
 		}
@@ -163,6 +165,7 @@ type chronicle struct {
 	edited    time.Time                 // the Order of the last edit
 	after     map[identity.ID]time.Time // for each recipient, the Order of what its statements rest on
 	collected map[identity.ID]time.Time
+	signed    map[identity.ID]time.Time
 	appointed map[identity.ID]time.Time
 }
 
@@ -192,7 +195,7 @@ func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	case act.Time.IsZero():
 		act.Time, a.Clock = earliest, NoClock
 	}
-	if a.Time, a.Order = act.Shown(), act.Time; earliest.After(a.Order) {
+	if a.Time, a.Order = act.Shown(), s.notAfterReceipt(act); earliest.After(a.Order) {
 		a.Order = earliest
 	}
 	if isEdit && !appoints {
@@ -201,6 +204,23 @@ func (s *chronicle) date(act record.Act, noted time.Time) Action {
 		s.after[claim.OwnerID()] = cmp.Or(s.after[claim.OwnerID()], a.Order)
 	}
 	return a
+}
+
+// notAfterReceipt returns act's time, or that of a receipt which rests on act and is dated earlier.
+func (s *chronicle) notAfterReceipt(act record.Act) time.Time {
+	var receipt time.Time
+	switch b := act.Body.(type) {
+	case statement.Collected:
+		receipt = s.signed[act.Author]
+	case statement.LinkClaim:
+		if !act.Timestamped { // it has the date of the key's collection
+			receipt = s.signed[b.OwnerID()]
+		}
+	}
+	if !receipt.IsZero() && receipt.Before(act.Time) {
+		return receipt
+	}
+	return act.Time
 }
 
 // tell completes a for act, once for each recipient that act concerns. A statement that only restates another gives nothing.

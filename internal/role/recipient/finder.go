@@ -66,7 +66,7 @@ func (f *finder) refreshRoster() {
 			return follow.Cached(h.Network, h.RosterFile()), err
 		}
 		f.settled.Store(survey.Settled)
-		f.session.clock.Set(survey.ClockOffset)
+		f.session.clock.Set(survey.Time)
 		if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 			f.warnOfClock.Do(func() { f.session.Progress.Warn(warning) })
 		}

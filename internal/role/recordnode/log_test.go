@@ -25,3 +25,17 @@ func TestTheLogHasTheKeyBeforeTheReceiptBehindALateDatedEdit(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogHasALateDatedKeyBeforeItsReceipt(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d := n.handOff(keep, n.bob)
+		collected := n.Sign(n.bob.Key, statement.Collected{Delivery: d.ID, Time: time.Now().Add(time.Hour).UnixMilli()})
+		check(t, n.as(n.bob).Write(t.Context(), d.ID, collected, d.Complete(n.bob)))
+		log := must(account.Viewer{}.Actions(n.read(d), nil))(t)
+		if end := log[len(log)-2:]; end[0].Kind != account.Collected || end[1].Kind != account.Signed || time.Until(end[1].Order) > time.Minute {
+			t.Errorf("the log ends with %s, and %s at %s", end[0].Kind, end[1].Kind, end[1].Order)
+		}
+	})
+}

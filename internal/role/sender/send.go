@@ -407,7 +407,7 @@ func (s *send) fetchFirstRoster(ctx context.Context) error {
 	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 		s.Progress.Warn(warning)
 	}
-	s.clock.Set(survey.ClockOffset)
+	s.clock.Set(survey.Time)
 	s.firstAt = time.Now()
 	s.firstRoster.Store(survey.Roster)
 	return nil
