@@ -12,14 +12,13 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a cut of up to a tenth of the lender, or 2 MiB, still stays | a correction that cuts or changes more than a tenth of its base is uploaded whole |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
-| D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | open. One cause is mended, which makes such lists about a fifth shorter | a client keeps up to 64 listed records in memory until their next read |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
 | E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | partly: a password that lapses within one round trip of a burst's start, or is refused only after 2 s, still fails for the whole burst | behind a proxy with a password, a connection that finds three others being opened waits for one acceptance, and at most 2 s |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and one of the two old failures is still unexplained | 18 MB of stored networks, and more minutes of CI |
+| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | partly: open if the only node with her vote is down both during the removal and when she is named again | `deputy remove` asks every node once more about each live delivery, and waits up to 2 s for a silent one. Named again, she can't cancel that one delivery. Each dead cancel takes one of the member's 200 places, up to half of them. Naming her again asks and waits likewise. One optional field on the wire |
+| new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | partly: she still exits 1 if her revocation could not reach an unfinished correction, or if the removal never ends | a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end |
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | mended | downloads through it can spend two days' share of its month at once, and it then takes no lots for up to two days |
-| new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty) | in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
-| new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | open; no fix was tried | none |
 | none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | mended | five more syncs for each update, and an empty hidden file in its folder meanwhile |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if neither relays nor change times can prove it | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
@@ -83,6 +82,11 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
 | E6 | [On Windows, the last rename could replace a file that had just appeared](windows-rename-replaces.md) | mended. No real Windows has run it | none |
 | new | [A Go program's log showed links and their passphrases](logged-links.md) | mended for every type that the package returns. A caller's own struct that holds a link is still logged by its JSON form | lists of links and of upload links have the named types `Links` and `Requests` |
+| new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | mended | where relays often leave without a word, a delivery that is really gone stays `unknown` until the operator withdraws them. `lost` takes two more round trips |
+| new | [Revoking a link's owner bars the house's other members](link-owner-takes-the-team.md) | mended | one more statement for such a revocation |
+| new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | mended | in a proof, and in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
+| D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | mended | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
+| new | [A clock that was set as a receive began put `collected` after `signed`](clock-step-during-a-survey.md) | mended | none |
 | new | [A clock that was put right during an upload misdated the certificate](mended-clock-misdates-a-replacement.md) | mended | one more round trip for an upload of over a minute |
 | new | [A correction missed a term that the replaced version got during its upload](correction-missed-a-later-term.md) | mended | two more reads of the record at a correction's handoff |
 | new | [A correction of 9f0f77b was finished with a weak link, or without someone whom it named](upgraded-correction-misjudged.md) | mended | such a rerun exits with 2 until the sender cancels the upload, or accepts its links with a flag |
@@ -90,7 +94,6 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A correction was certified on the receipts of dead relays](certificate-on-old-receipts.md) | mended | one more roll call when the checks at the handoff take over ten seconds |
 | new | [A correction's --regions dropped the inherited --volunteers](correction-dropped-the-other-list.md) | mended | a correction can no longer shed one list by giving the other; it must give a longer list |
 | new | [A deputy's addition undid the sender's revocation in every later version](deputy-lifts-a-bar.md) | mended | a deputy who can't read an earlier version must add newcomers by name |
-| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | mended, unless the only node with her vote is down during the removal | `deputy remove` asks every node once more about each live delivery, and waits up to 2 s for a silent one. Named again, she can't cancel that one delivery. Each dead cancel takes one of the member's 200 places, up to half of them |
 | new | [A displaced hook lost its events in a new folder](displaced-hook-in-a-new-folder.md) | mended | none |
 | new | [A fast clock let a removed deputy's recipient get the next version](wrong-clock-passes-the-deputy-guard.md) | mended | none |
 | new | [A former deputy's unused link was inherited](former-deputys-link-is-inherited.md) | mended | none |
@@ -101,7 +104,6 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A refused `add` changed the record](refused-add-changes-the-record.md) | mended | one optional field in a write, which older nodes ignore. After the handoff, each node reads from a quorum before it stores an `add` or a `revoke`, so those take one more round trip among the nodes, and wait while the nodes can't reach each other |
 | new | [A relay that was leaving for its hours kept no reserve of its monthly limit](end-of-hours-drops-the-reserve.md) | mended | none |
 | new | [A removed deputy's edit retried the same replies without end](stale-batch-is-retried.md) | mended | a read of a batch that has failed asks every node again |
-| new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | mended | a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end |
 | new | [A repeated `add` printed a link that had already lapsed](repeated-add-gives-a-lapsed-link.md) | mended | each failed `add` of a link that lapses counts toward the delivery's 2,000 namings, on the nodes that voted for it |
 | new | [A repeated `revoke` barred nobody, and a repeated `add --to-link` let nobody back](repeated-edit-changes-no-bar.md) | mended | such an edit begins `--keep` anew, and so it does an unused link's time limit |
 | new | [A repeated revoke missed a correction that had made no offer yet](repeated-revoke-misses-a-correction.md) | mended | none |

@@ -1,7 +1,7 @@
 # A removed deputy's finished edit was called a failure
 - Rows: new
-- Tests: TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth, TestDesksAreJudged, TestOnlyTheRightRefusalIsExcusedAtADesk
-- State: mended
+- Tests: TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth, TestDesksAreJudged, TestOnlyTheRightRefusalIsExcusedAtADesk, TestARemovedDeputysRevocationBesideAnUnfinishedCorrection
+- State: partly: she still exits 1 if her revocation could not reach an unfinished correction, or if the removal never ends
 - Cost: a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end
 
 The checked runs under faults found it, after the fix in small-false-words.md. That fix made every "no such delivery" after a write exit 1, and its author had not run the long tests.
@@ -18,3 +18,8 @@ She must wait until the removal is settled. A removal that saw her edit as unfin
 She exits 0 if the edit stands, and 1 if it is overruled. She also exits 1, and is told why, if a correction was under way in which she can no longer revoke, or if the removal never ends.
 
 A tester found that her `cancel` then said nothing of a version that stays. It now names the versions that the nodes give (removed-deputys-cancel-hides-a-live-version, TestARemovedDeputysCancelNamesTheVersionThatStays).
+
+**Why the two cases of exit 1 stay.** Exit 0 promises that a revocation holds in every unfinished correction, and exit 3 that nothing has changed. Neither is true there. These ways out were weighed, and none was built:
+- Revoking in the correction first only moves the gap, since two records can't be written at once.
+- The removal could carry her revocation over. But she can't tell it from a removal by 9f0f77b, which does not, and a removal that has stopped does neither.
+- Letting her finish breaks the promise that a removed deputy's new edits take no effect.

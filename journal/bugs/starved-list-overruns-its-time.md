@@ -1,15 +1,15 @@
 # On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown
 - Rows: D7 (K19)
 - Scripts: starved-list-overruns-its-time
-- Tests: TestAListedRecordIsNotDownloadedAgain
-- State: open. One cause is mended, which makes such lists about a fifth shorter
-- Cost: a client keeps up to 64 listed records in memory until their next read
+- Tests: TestAListedRecordIsNotDownloadedAgain, TestAStarvedProgramKeepsItsDeadline
+- State: mended
+- Cost: a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second
 
 A model's independent checker found it: one list in 70 took over 17 s on a machine with a load of 200. The script repeats it by letting `sent` run for only a fiftieth of the time.
 
 **Cause.** A query's 11 s leave out the time for checking signatures, and the time for the answers' bytes on the slowest line. A process that gets no core reads its bytes late, and so is given that time too. The relays' handshakes and proofs are not left out, so the verdicts can still miss the longer deadline, all together. A list also downloaded and verified every record twice, once for the list and once for its verdict.
 
-**What was mended.** The second read now only confirms the entries of the first. For 28 deliveries, the list's CPU time fell from 1.3 to 1.15 s.
+**The first step.** The second read now only confirms the entries of the first. For 28 deliveries, the list's CPU time fell from 1.3 to 1.15 s.
 
 **What failed.** I also let the verdicts begin in turns, as a starved record node takes its callers, so that some would end in time. The table has `sent` of 12 deliveries, in two runs on a loaded machine.
 
@@ -21,4 +21,9 @@ A model's independent checker found it: one list in 70 took over 17 s on a machi
 
 The turns showed no clear gain of their own, so I took them out. A third of what remains is TLS handshakes, and shortening that is speed work.
 
-Two other ways were not built. Starting the verdicts' 9 s after the records are read would make the overrun longer. Counting the checks against the 11 s would keep the limit, but a slow computer could then never read a large record. A full fix must tell a slow line from a process that was not running, perhaps by how late its timers fire.
+Two other ways were not built. Starting the verdicts' 9 s after the records are read would make the overrun longer. Counting the checks against the 11 s would keep the limit, but a slow computer could then never read a large record.
+
+**Fix.** A query now adds up the gaps of over 75 ms between the ticks of a 25 ms timer. While those are over half of its time, nothing is excused. A slow line or a slow computer leaves no such gaps, and keeps its extra time.
+Taking the gaps off the excused time was not chosen: a slow line goes on filling the buffers during a gap, so a mildly busy machine would have failed a long read.
+
+The fix keeps the limit, and makes no list faster. A test that needs a list to succeed still fails on a machine that is starved like this.

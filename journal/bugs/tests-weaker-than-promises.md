@@ -17,7 +17,7 @@ Found by a model that read the journal and CI.
 
 **The independent checker** has its three loosened rules back: for a killed update, a due release and a cancelled lender. It also has wrong clocks, power cuts and a full network now.
 
-**`TestLimitsAndAge`** fails when it is starved: on one core at a load of 320, its far `sent` and `inbox` ran out of time. That fits [an open bug](starved-list-overruns-its-time.md).
+**`TestLimitsAndAge`** fails when it is starved: on one core at a load of 320, its far `sent` and `inbox` ran out of time. A starved query [keeps its time limit](starved-list-overruns-its-time.md), so that is still so.
 
 **Not looked into:** a test of a long stall on real disks.
 
