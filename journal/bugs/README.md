@@ -12,6 +12,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a cut of up to a tenth of the lender, or 2 MiB, still stays | a correction that cuts or changes more than a tenth of its base is uploaded whole |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
+| D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
 | E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | partly: a password that lapses within one round trip of a burst's start, or is refused only after 2 s, still fails for the whole burst | behind a proxy with a password, a connection that finds three others being opened waits for one acceptance, and at most 2 s |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and one of the two old failures is still unexplained | 18 MB of stored networks, and more minutes of CI |
@@ -85,7 +86,6 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | mended | where relays often leave without a word, a delivery that is really gone stays `unknown` until the operator withdraws them. `lost` takes two more round trips |
 | new | [Revoking a link's owner bars the house's other members](link-owner-takes-the-team.md) | mended | one more statement for such a revocation |
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | mended | in a proof, and in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
-| D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | mended | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
 | new | [A clock that was set as a receive began put `collected` after `signed`](clock-step-during-a-survey.md) | mended | none |
 | new | [A clock that was put right during an upload misdated the certificate](mended-clock-misdates-a-replacement.md) | mended | one more round trip for an upload of over a minute |
 | new | [A correction missed a term that the replaced version got during its upload](correction-missed-a-later-term.md) | mended | two more reads of the record at a correction's handoff |

@@ -1,8 +1,8 @@
 # On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown
 - Rows: D7 (K19)
-- Scripts: starved-list-overruns-its-time
+- Scripts: starved-list-overruns-its-time, starved-list-is-slow-to-exit
 - Tests: TestAListedRecordIsNotDownloadedAgain, TestAStarvedProgramKeepsItsDeadline
-- State: mended
+- State: partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit
 - Cost: a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second
 
 A model's independent checker found it: one list in 70 took over 17 s on a machine with a load of 200. The script repeats it by letting `sent` run for only a fiftieth of the time.
@@ -26,4 +26,8 @@ Two other ways were not built. Starting the verdicts' 9 s after the records are 
 **Fix.** A query now adds up the gaps of over 75 ms between the ticks of a 25 ms timer. While those are over half of its time, nothing is excused. A slow line or a slow computer leaves no such gaps, and keeps its extra time.
 Taking the gaps off the excused time was not chosen: a slow line goes on filling the buffers during a gap, so a mildly busy machine would have failed a long read.
 
-The fix keeps the limit, and makes no list faster. A test that needs a list to succeed still fails on a machine that is starved like this.
+That alone passed the script, but only by luck: timed again, lists took up to 15.8 s, of which 3 to 4 s went to ending some 400 goroutines. So a starved query also gives up earlier, by up to a quarter of its time.
+
+**What is left.** The check of a reply can't be interrupted, and a list waits for all that have begun. At a load of about 120, pauses of 50 and 80 ms gave lists in 13 to 14 s. Pauses of 100, 200 and 400 ms gave exit 75 after 15 to 16, 27 and 47 s.
+
+The fix makes no list faster. A test that needs a list to succeed still fails on a machine that is starved like this.

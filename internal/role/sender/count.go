@@ -32,7 +32,7 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	err = s.Progress.Retry(ctx, func() (err error) {
 		counting, stop := context.WithCancel(ctx)
 		defer stop()
-		began, pauses := time.Now(), wait.Pauses(counting, time.Second)
+		began, pauses := time.Now(), wait.Pauses(counting, time.Second, wait.Since)
 		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
 		paused := pauses()
 		awake, life := wait.Since(began)-paused, tuning.ReceiptLife

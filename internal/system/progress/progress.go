@@ -181,25 +181,33 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 // lasts longer only while each Advance comes within gap of the one before, or by the excused time. Once a try has
 // failed no time is excused, since the next try moves the same bytes again. Nor is any while the program has been
 // kept from running for most of the time, since then neither the line nor the size of the answers is what is slow.
+// Such a program is also slow to end, and so gives up a little earlier.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	t.mu.Lock()
 	began, before := time.Now(), t.excused
 	t.mu.Unlock()
 	running, stop := context.WithCancel(ctx)
-	paused := wait.Pauses(running, leastPause)
+	paused := wait.Pauses(running, leastPause, time.Since)
 	ctx, cancel := t.endWhen(ctx, fmt.Sprint("no answer in ", total), func() time.Duration {
-		left := total - time.Since(began)
-		if t.retried.Before(began) && 2*paused() <= time.Since(began) {
+		stopped, passed := paused(), time.Since(began)
+		left, ran := total-passed, max(passed-stopped, time.Millisecond)
+		if stopped > ran {
+			left -= min(time.Duration(float64(endingWork)*float64(stopped)/float64(ran)), total/4)
+		} else if t.retried.Before(began) {
 			left += t.excused - before
 		}
-		return max(left, time.Until(t.advanced.Add(gap)))
+		return min(max(left, time.Until(t.advanced.Add(gap))), time.Second) // it may be starved by then
 	})
 	context.AfterFunc(ctx, stop)
 	return ctx, cancel
 }
 
-// leastPause is longer than the program's own work holds up a timer.
-const leastPause = 75 * time.Millisecond
+const (
+	// leastPause is longer than the program's own work holds up a timer.
+	leastPause = 75 * time.Millisecond
+	// endingWork is about the CPU time that a list takes to end its calls.
+	endingWork = 70 * time.Millisecond
+)
 
 const (
 	// QueryTime keeps a query within the promised 15 s.

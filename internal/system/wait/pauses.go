@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Pauses adds up the times for which this program is stopped, gets no core or its computer sleeps, until ctx ends. It
-// overlooks those of up to least. The result returns the sum so far.
-func Pauses(ctx context.Context, least time.Duration) (total func() time.Duration) {
+// Pauses adds up the times for which this program is stopped or gets no core, until ctx ends. It measures them with
+// since, and overlooks those of up to least. The result returns the sum so far.
+func Pauses(ctx context.Context, least time.Duration, since func(time.Time) time.Duration) (total func() time.Duration) {
 	var mu sync.Mutex
 	var paused time.Duration
 	last := time.Now()
@@ -16,7 +16,7 @@ func Pauses(ctx context.Context, least time.Duration) (total func() time.Duratio
 		mu.Lock()
 		defer mu.Unlock()
 		now := time.Now()
-		if gap := Since(last); gap > least {
+		if gap := since(last); gap > least {
 			paused += gap
 		}
 		last = now
