@@ -114,17 +114,19 @@ func TestASendThatWasStoppedGoesOn(t *testing.T) {
 	})
 }
 
-// The timers are so fast that the download's lease ends while the rerun still calls the holders.
+// The rerun is paused in its call to the holders, until the download's lease has ended.
 func TestARepeatedSendMeetsTheReceiptThatEndsItsDelivery(t *testing.T) {
-	console.Play(t, cluster.Options{Relays: 3, TimeScale: 3600}, func(c console.Console) {
+	console.Play(t, cluster.Options{Relays: 3, TimeScale: 180}, func(c console.Console) {
 		id := c.Send("film", 1000, "--to bob --keep 0")
 		console.Firewall(c.Relays(), func(caller *memnet.Host) bool { return caller != c.User("alice").Host })
 		rerun := c.Start("alice send ./film --to bob --keep 0 --json")
 		time.Sleep(200 * time.Millisecond)
+		ct.Check(c, rerun.Signal(cluster.Pause))
 		c.Do("bob receive --out ./in", id)
 		c.Await("it is released", time.Minute, func() bool { return c.Status("alice", id).Released })
 		c.Runs(rerun)
 		console.Firewall(c.Relays(), func(*memnet.Host) bool { return true })
+		ct.Check(c, rerun.Signal(cluster.Resume))
 		said := c.Finish(rerun, 45*time.Second).Stdout
 		c.Says(said, id)
 		c.Says(said, `"delivered":true`)
