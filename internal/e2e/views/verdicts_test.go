@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,6 +254,9 @@ func TestHoldersThatTheRosterHasDroppedAreNoLoss(t *testing.T) {
 		id := c.Send("film", 1e5, "--to bob --copies 1")
 		holder := ct.Must(c.AddRelays(c.Context(), 1))(c) // the roll call does not name it
 		c.Do("operator relay drain --dir $relay-0 --timeout 60s")
+		c.Await("the drained relay has gone", 10*time.Minute, func() bool {
+			return !strings.Contains(c.Do("operator network status --dir $net --json"), c.Relays()[0].ID)
+		})
 		allSay := func(verdict baton.Verdict, lost, unknown int) {
 			c.Helper()
 			time.Sleep(10 * time.Minute)
