@@ -109,7 +109,7 @@ func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placemen
 		for _, l := range s.short {
 			count := s.Counts[d.cfg.Geometry.Column(l.lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
-			if !inGrace && !l.housed && (count.Sources > 0 || s.Lost == 0) {
+			if !inGrace && !l.housed && !l.seemsWhole && (count.Sources > 0 || s.Lost == 0) {
 				visit(l, count)
 			}
 		}

@@ -24,6 +24,7 @@ type part struct {
 	copy     placement.Copy
 	counts   bool // the lot has that copy, counts on it, or has just lost it
 	refusing bool // a recipient has reported the holder, so its copy does not count, and its volunteer must not get the next copy
+	forfeit  bool // the copy is proved, and would count if its holder had not forfeited the lot
 	settled  bool // only news of the contact or of the lot's window can change it
 }
 
@@ -132,10 +133,12 @@ func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
 	if refusing {
 		state = placement.Leaving
 	}
-	stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
+	misplaced := d.counter.Stray(lot, &c.relay, c.placed)
+	stray := misplaced || c.forfeited.Has(lot)
 	return part{
 		contact: c, holder: c.holder, copy: placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: d.counter.Indirect(&c.relay)},
 		counts: !stray || state != placement.Away, settled: !promised && !stray && state != placement.Away, refusing: refusing,
+		forfeit: stray && !misplaced && state == placement.Held,
 	}
 }
 
@@ -151,6 +154,17 @@ func (d *Duty) stateOf(c *contact, now time.Time) (placement.State, bool) {
 	default:
 		return placement.Held, true
 	}
+}
+
+// seemsWhole reports whether a lot with that count is short only because of forfeits. A relay that is ordered to copy
+// such a lot counts for itself, and drops the order.
+func (col *column) seemsWhole(count placement.Count, copies int) bool {
+	for _, p := range col.parts {
+		if p.forfeit {
+			count.Copies = min(count.Copies+1, count.Anywhere)
+		}
+	}
+	return count.Missing(copies) == 0
 }
 
 // promised returns how many copies are believed to be on their way.

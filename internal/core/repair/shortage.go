@@ -32,6 +32,8 @@ type shortage struct {
 	restUntil time.Time // the end of the pause after maxRebuilds failures
 	// housed says that no candidate in the lot's window took it, and that it has enough copies counting strays.
 	housed bool
+	// While the lot [column.seemsWhole], it gets no order. Its turns run on, so it gets one as soon as a copy goes.
+	seemsWhole bool
 }
 
 // A wait is the time that a gap has been left to the keepers.

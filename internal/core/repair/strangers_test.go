@@ -122,6 +122,28 @@ func TestAHolderThatHasHealedALotTwiceCountsAgain(t *testing.T) {
 	}
 }
 
+func TestALotThatWasHealedTwiceIsOrderedOnlyWhileItIsGone(t *testing.T) {
+	w := newWorld(t, 5, stripes(1), 2).handOff()
+	for _, r := range w.relays {
+		r.drops = true
+	}
+	holder := w.holdersOf(0)[0]
+	for range 4 {
+		w.flicker(holder, 0)
+		w.run(time.Minute)
+	}
+	ordered := w.ordered
+	for range 40 {
+		if w.run(time.Minute); w.ordered > ordered || w.backlog().Lots > 0 {
+			t.Fatalf("keepers order %d more copies, and report %+v", w.ordered-ordered, w.backlog())
+		}
+	}
+	w.flicker(holder, 0)
+	if w.run(tick); w.ordered == ordered {
+		t.Error("the lot is gone a third time, and has to wait")
+	}
+}
+
 func TestOrdersThatAreNeverFinishedUseUpNothing(t *testing.T) {
 	long.Only(t)
 	w := newWorld(t, 8, stripes(30), 3).handOff()
