@@ -36,15 +36,24 @@ func roomy(r *roster.Roster) bool {
 type Witness struct {
 	Relay  *roster.Relay
 	Placed bool // the sender chose it for the lot
-	// Sheds says that its relay has told all who ask not to count on this copy. It then comes after every other.
+	// Sheds says that its relay has told keepers and other relays not to count on this copy. It then comes after every other.
 	Sheds bool
 	// StripeLots is how many lots of that stripe its volunteer has.
 	StripeLots int
 }
 
+// Before reports whether w's copy of lot is kept in preference to other's: placed copies first, and then by rank.
+func (c *Counter) Before(lot int, w, other Witness) bool {
+	if w.Placed != other.Placed {
+		return w.Placed
+	}
+	order := c.ranking.order(lot)
+	return order.score(w.Relay.RankWord()) > order.score(other.Relay.RankWord())
+}
+
 // Surplus returns k of others whose copies make own's surplus, or nil if there are not so many.
-// They are of k other volunteers, count, are within their shares, and come before own: placed
-// copies first, and then by rank. That order is the same on every roster, so the first k are never
+// They are of k other volunteers, count, are within their shares, and come [Counter.Before] own.
+// That order is the same on every roster, so the first k are never
 // surplus, even when all ask at once. One of them is reachable, and in each of own's hours one of them works.
 // Nothing of format 1 is surplus.
 //
@@ -54,10 +63,10 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 	if c.Unplaced || len(others) < c.Copies {
 		return nil
 	}
-	order, alone := c.ranking.order(lot), ^own.Relay.Away // the hours in which only own works
+	alone := ^own.Relay.Away // the hours in which only own works
 	for _, reachable := range []bool{true, false} {
 		for _, w := range others {
-			before := own.Sheds || w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
+			before := own.Sheds || c.Before(lot, w, own)
 			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || !c.Holders.Allows(w.Relay) ||
 				w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer && !own.Sheds ||
 				slices.ContainsFunc(enough, func(e Witness) bool { return e.Relay.Volunteer == w.Relay.Volunteer }) ||

@@ -130,7 +130,7 @@ func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
 		return part{contact: c, settled: !promised}
 	}
 	refusing := state == placement.Held && c.refusing.Has(lot)
-	if refusing {
+	if refusing || state == placement.Held && c.shed.Has(lot) {
 		state = placement.Leaving
 	}
 	misplaced := d.counter.Stray(lot, &c.relay, c.placed)

@@ -40,6 +40,7 @@ type contact struct {
 	reported    bool // until refusalEnds
 
 	remnants []custody.Remnant // as of its last probe
+	shed     delivery.LotSet   // likewise
 
 	filling   delivery.LotSet
 	ordering  int  // orders that it has not answered yet

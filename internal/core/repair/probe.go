@@ -27,6 +27,7 @@ type Probe struct {
 type Answer struct {
 	Record   custody.Record
 	Draining bool
+	Shed     delivery.LotSet // lots that it wants copied elsewhere
 	Filling  delivery.LotSet
 	Remnants []custody.Remnant
 	Failed   []int // audited lots that it signed for and could not prove
@@ -122,7 +123,8 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 		a.Filling = a.Filling.Union(c.filling)
 	}
 	d.setFilling(c, a.Filling)
-	c.remnants = a.Remnants
+	d.touchChanges(c, c.shed, a.Shed)
+	c.remnants, c.shed = a.Remnants, a.Shed
 	d.audited(c, p, a, now)
 	d.forgive(c, now)
 	d.endRefusal(c, now)

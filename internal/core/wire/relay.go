@@ -75,6 +75,10 @@ type CustodyReply struct {
 	// Overdue says that the relay's scrub is far behind. The relay then sets Draining too, which every version of
 	// baton treats as a source whose copies don't count.
 	Overdue bool `cbor:",omitempty"`
+	// AboveCapacity says that the relay holds more than its volunteer now gives. Shed has the lots that it therefore
+	// wants copied elsewhere. It keeps each until k others have proved it, so only repair and surplus leave it out.
+	AboveCapacity bool            `cbor:",omitempty"`
+	Shed          delivery.LotSet `cbor:",omitzero"`
 	// Placements are those of [Announcement]. Only the sender gets them, so that its next placement can name all their lots.
 	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 }

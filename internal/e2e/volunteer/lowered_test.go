@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -59,4 +60,34 @@ func TestCopiesThatNobodyHasRoomForGoOnCounting(t *testing.T) {
 			c.Says(c.Do("alice custody", id), "3 copies signed")
 		}
 	})
+}
+
+// Each lot can move only once, to the one spare relay, so the lowered relays must hand on different lots.
+func TestLoweredRelaysShareTheOnlySpareOne(t *testing.T) {
+	for _, fifthsKept := range [][]int64{{4, 4}, {2, 4}, {4, 4, 4}, {1, 5, 5}} {
+		t.Run(fmt.Sprint(fifthsKept), func(t *testing.T) {
+			console.Play(t, cluster.Options{Relays: 4, Records: 1}, func(c console.Console) {
+				lowered, spare := c.Relays()[:len(fifthsKept)], c.Relays()[3]
+				c.Shut(spare)
+				time.Sleep(3 * time.Minute)
+				id := c.Send("film", 10e6, "--to bob")
+				used, copies := c.Relay(lowered[0].Name).Used, len(console.Lots(c.Relays()...))
+				c.Shut(lowered...)
+				for i, relay := range lowered {
+					c.Do("operator relay set --capacity", fmt.Sprint(used*fifthsKept[i]/5, "B"), "--dir", relay.Dir)
+				}
+				c.Restart(append(slices.Clone(lowered), spare)...)
+				c.Await("all are within their capacity", 3*time.Hour, func() bool {
+					return !slices.ContainsFunc(lowered, func(relay *cluster.Node) bool {
+						status := c.Relay(relay.Name)
+						return status.Used > status.Capacity
+					})
+				})
+				if now := len(console.Lots(c.Relays()...)); now < copies || now > copies+copies/20 {
+					c.Errorf("%d copies have become %d", copies, now)
+				}
+				c.Says(c.Do("alice custody", id), "3 copies signed")
+			})
+		})
+	}
 }

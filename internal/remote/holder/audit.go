@@ -46,10 +46,12 @@ type Answer struct {
 	Failed []int
 	// StripeRoots is the sender's statement on the stripe of the first lot that it proved, if any.
 	StripeRoots signed.Message
-	// ReadAge, Overdue and Unread are those of [wire.CustodyReply]. They are only the relay's word.
-	ReadAge *time.Duration
-	Overdue bool
-	Unread  bool
+	// These are those of [wire.CustodyReply]. They are only the relay's word.
+	ReadAge       *time.Duration
+	Overdue       bool
+	Unread        bool
+	AboveCapacity bool
+	Shed          delivery.LotSet
 
 	proved excerpt // of the first spot that passed, if any
 }
@@ -128,6 +130,7 @@ func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire
 	}
 	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining || reply.Overdue, Filling: reply.Filling, Remnants: reply.Remnants, ReadAge: reply.ReadAge, Overdue: reply.Overdue}
 	answer.Placements, answer.Unread = custody.Placements(reply.Placements), reply.Unread
+	answer.AboveCapacity, answer.Shed = reply.AboveCapacity, reply.Shed.Intersect(record.Lots)
 	for i, spot := range request.Spots {
 		switch {
 		case !record.Lots.Has(spot.Lot):

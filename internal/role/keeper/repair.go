@@ -40,7 +40,7 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 	k.locked(func(now time.Time) {
 		switch {
 		case err == nil || wire.Unknown.Has(err):
-			got := repair.Answer{Record: answer.Record, Draining: answer.Draining, Filling: answer.Filling, Remnants: answer.Remnants, Failed: answer.Failed}
+			got := repair.Answer{Record: answer.Record, Draining: answer.Draining, Shed: answer.Shed, Filling: answer.Filling, Remnants: answer.Remnants, Failed: answer.Failed}
 			if d.Answered(p, got, now) {
 				d.records[p.Peer.ID] = answer.Signed
 			}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
@@ -30,12 +31,25 @@ func (r *relay) findStripe(ctx context.Context, a *statement.Admitted, stripe in
 	return found
 }
 
+// A testimony is what another relay says that it holds. Its other fields are those of [wire.CustodyReply].
+type testimony struct {
+	placement.Holding
+	shed          delivery.LotSet
+	aboveCapacity bool
+}
+
+// kept leaves out the lots that the relay is handing on.
+func (t testimony) kept() testimony {
+	t.Lots = t.Lots.Without(t.shed)
+	return t
+}
+
 // ask returns what a peer itself says that it holds. It returns nothing if the peer is silent, fails the audit,
 // serves nothing, or could count for no lot.
-func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, timeout time.Duration, audit ...int) placement.Holding {
+func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, timeout time.Duration, audit ...int) testimony {
 	listed, ok := r.follower.Roster().Get(peer.ID)
 	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
-		return placement.Holding{}
+		return testimony{}
 	}
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -43,14 +57,14 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	answer, err := auditor.Ask(call, listed.Peer(), holder.NewNonce(), audit...)
 	r.refused(a.ID, err)
 	if err != nil || len(answer.Failed) > 0 {
-		return placement.Holding{}
+		return testimony{}
 	}
 	call, cancel = context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if r.allows(a, r.node.Key.ID()) && auditor.Fetch(call, listed.Peer(), answer) != nil {
-		return placement.Holding{}
+		return testimony{}
 	}
-	return answer.Holding(listed)
+	return testimony{answer.Holding(listed), answer.Shed, answer.AboveCapacity}
 }
 
 // isShort reports whether a lot has too few copies. It audits the lot's supposed holders in parallel, until the
@@ -65,7 +79,7 @@ func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repai
 	defer cancel()
 	answers := make(chan placement.Holding, len(witnesses))
 	for _, peer := range witnesses {
-		asking.Go(func() { answers <- r.ask(ctx, a, peer, timeout, census.Lot) })
+		asking.Go(func() { answers <- r.ask(ctx, a, peer, timeout, census.Lot).kept().Holding })
 	}
 	var proved []placement.Holding
 	for {

@@ -71,7 +71,8 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if reply.Overdue = r.isOverdue(read); read.Known {
 		reply.ReadAge = &read.Age
 	}
-	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active() || reply.Overdue || r.sheds(a.ID), r.placement(a.ID)
+	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active() || reply.Overdue, r.placement(a.ID)
+	reply.Shed, reply.AboveCapacity = r.shedLots(a.ID), r.overCapacity() > 0
 	return reply, nil
 }
 

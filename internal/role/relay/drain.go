@@ -337,7 +337,7 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 
 // askAnyWay audits a holder directly, or else through a keeper if all keepers count that holder.
 func (r *relay) askAnyWay(ctx context.Context, a *statement.Admitted, other lookup.Holder, lot int) (h placement.Holding, detoured bool) {
-	if h = r.ask(ctx, a, other.Peer, r.drain.timeout(), lot); h.Lots.Has(lot) || !other.Current || !other.Agreed {
+	if h = r.ask(ctx, a, other.Peer, r.drain.timeout(), lot).Holding; h.Lots.Has(lot) || !other.Current || !other.Agreed {
 		return h, false
 	}
 	return r.askAround(ctx, a, other.Peer, lot), true

@@ -196,7 +196,7 @@ func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, err
 		return receipt, err
 	}
 	r.placed.Add(a.ID, time.Time{})
-	receipt.Draining = receipt.Draining || r.isOverdue(stored.ReadAge()) || r.sheds(a.ID)
+	receipt.Draining = receipt.Draining || r.isOverdue(stored.ReadAge())
 	err = r.audit(ctx, share.Sender(a.Sender), stored, a, roll.Spots, func(i int, _ custody.Head, sealed []byte) (err error) {
 		receipt.Proofs[i], _, err = merkle.ProveChunk(sealed, roll.Spots[i].Slice)
 		return err

@@ -117,7 +117,7 @@ type relay struct {
 	barred     barred
 	widenings  widenings
 	drain      *drain
-	shed       atomic.Pointer[[]delivery.ID] // see [relay.chooseShed]
+	shed       atomic.Pointer[shedding] // see [relay.chooseShed]
 	metrics    metrics
 }
 
@@ -177,7 +177,7 @@ func open(s *shifts) (*relay, error) {
 	rand.Read(r.boot[:])
 	r.barred.of = map[delivery.ID]barring{}
 	r.allowanceStatus.Store(new(allowance.Status))
-	r.shed.Store(new([]delivery.ID))
+	r.shed.Store(new(shedding))
 	r.client = transport.NewClient(node.Key, r.line)
 	r.client.KeepIdle(idleOutbound)
 	r.peers = r.client.Sparing()

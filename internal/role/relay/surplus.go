@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -53,7 +54,7 @@ func (r *relay) spaceIsWanted() bool {
 func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lot) {
 	ids, fruitless := slices.DeleteFunc(r.store.Deliveries(), r.sheds), 0
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	for ids = slices.Concat(*r.shed.Load(), ids); len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
+	for ids = append(slices.Collect(maps.Keys(*r.shed.Load())), ids...); len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
 		before := len(aside)
 		for _, lot := range r.crowdedLots(ctx, ids[0]) {
 			if bytes > 0 && r.isSurplus(ctx, lot) && lot.SetAside() {
@@ -103,7 +104,7 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 		}
 	}
 	counter := placement.NewCounter(r.terms(a), relays)
-	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index), Sheds: r.sheds(a.ID)}
+	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index), Sheds: r.shedLots(a.ID).Has(index)}
 	// Only the holders know whether they were placed, and a proof costs them a read.
 	witnesses := r.others(found.Of(index))
 	for _, audit := range [][]int{nil, {index}} {
@@ -113,13 +114,13 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 	return witnesses != nil && wait.Since(asked) < 4*askTimeout
 }
 
-// hear asks each of the holders, and returns those that confirm that they have the lot and pass the audit.
+// hear asks each of the holders, and returns those that confirm that they keep the lot and pass the audit.
 func (r *relay) hear(ctx context.Context, a *statement.Admitted, lot int, holders []placement.Witness, stripeLots map[string]int, audit []int) []placement.Witness {
 	heard := make([]placement.Witness, len(holders))
 	var asking sync.WaitGroup
 	for i, holder := range holders {
 		asking.Go(func() {
-			if h := r.ask(ctx, a, holder.Relay.Peer(), askTimeout, audit...); h.Lots.Has(lot) {
+			if h := r.ask(ctx, a, holder.Relay.Peer(), askTimeout, audit...).kept(); h.Lots.Has(lot) {
 				heard[i] = placement.Witness{Relay: &h.Relay, Placed: h.Placed.Has(lot), StripeLots: stripeLots[h.Relay.Volunteer]}
 			}
 		})
