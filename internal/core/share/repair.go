@@ -26,6 +26,16 @@ const (
 	LastCopy // and the rebuilds of a stripe that is close to loss
 )
 
+// Weight returns what the repairs of a precedence together get of a holder's full uplink, for each byte that all users
+// get. Admission plans a third of all uplink for repair. Doubled churn needs twice that, and more from the relays that
+// hold most, however many download.
+func (p Precedence) Weight() float64 {
+	if p == Routine {
+		return 4
+	}
+	return 16
+}
+
 // Precedence returns m's place on the downlink.
 func (m *Repair) Precedence() Precedence {
 	switch {

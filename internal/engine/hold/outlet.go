@@ -32,6 +32,7 @@ const (
 type outlet struct {
 	claims map[claimKey]*claim
 	groups map[claimKey]int // how many claims in each have wants
+	users  int              // what the claims that have wants weigh together, without repair
 	queued []*claim         // those that have wants
 	clock  float64          // the service of the last claim that had a turn within the uplink's rate
 	stale  bool             // a turn may be possible
@@ -80,21 +81,43 @@ type claim struct {
 }
 
 // group returns the group of a claim, and the most that the group's claims may weigh together. So no number of keys
-// or orders can crowd others out. One claim weighs at most 1.
+// or orders can crowd others out. A user's claim weighs at most 1. Repair's weights are multiples of [outlet.users].
 func (k claimKey) group() (group claimKey, most float64) {
 	switch k.priority {
 	case wire.Wave:
-		return claimKey{priority: k.priority}, 1.0 / 32
+		return claimKey{priority: k.priority}, share.Routine.Weight() / 8
 	case wire.Repair:
-		return claimKey{priority: k.priority}, 0.25
+		return claimKey{priority: k.priority}, share.Routine.Weight()
 	case wire.Endangered:
-		return claimKey{priority: k.priority}, 1
+		return claimKey{priority: k.priority}, share.LastCopy.Weight()
 	case wire.Handoff, wire.Receiving:
 	}
 	if k.recipient == (identity.ID{}) {
 		return claimKey{account: k.account}, 1
 	}
 	return claimKey{account: k.account}, 32
+}
+
+// count adds a claim to those that have wants, or with -1 takes it away.
+func (o *outlet) count(k *claim, sign int) {
+	group, most := k.group()
+	was := o.groups[group]
+	if o.groups[group] += sign; was+sign == 0 {
+		delete(o.groups, group)
+	}
+	if !k.priority.Repairs() {
+		o.users += min(was+sign, int(most)) - min(was, int(most))
+	}
+}
+
+// price returns the service that one byte costs a claim that has wants.
+func (o *outlet) price(k *claim) float64 {
+	group, most := k.group()
+	price := float64(o.groups[group]) / most
+	if k.priority.Repairs() {
+		return price / float64(max(1, o.users))
+	}
+	return max(1, price)
 }
 
 func (m *Machine) laneFor(c *conn, by caller, priority wire.Priority) *lane {
@@ -125,8 +148,7 @@ func (m *Machine) queue(w *want) {
 		return
 	}
 	if k.lanes = append(k.lanes, l); len(k.lanes) == 1 {
-		group, _ := k.group()
-		o.groups[group]++
+		o.count(k, 1)
 		k.service, o.queued = max(k.service, o.clock), append(o.queued, k)
 	}
 }
@@ -137,10 +159,7 @@ func (m *Machine) unqueue(w *want) {
 		return
 	}
 	if k.lanes = without(k.lanes, l); len(k.lanes) == 0 {
-		group, _ := k.group()
-		if o.groups[group]--; o.groups[group] == 0 {
-			delete(o.groups, group)
-		}
+		o.count(k, -1)
 		o.queued = without(o.queued, k)
 	}
 }
@@ -227,12 +246,11 @@ func (m *Machine) pay(k *claim, bytes int) {
 	if k.priority.Repairs() {
 		o.repair.Pay(m.now, bytes)
 	}
-	group, most := k.group()
 	if o.carried += bytes; !o.paidUntil.After(m.now) {
 		o.clock = max(o.clock, k.service)
 	}
 	k.service = max(k.service, o.clock-mostTurnBytes) // a claim that could take nothing saves up little
-	k.service += float64(bytes) * max(1, float64(o.groups[group])/most)
+	k.service += float64(bytes) * o.price(k)
 	if least := m.now.Add(-tuning.Turn); o.paidUntil.Before(least) {
 		o.paidUntil = least
 	}

@@ -95,7 +95,11 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 		priority                wire.Priority
 		repairers, users        int
 		leastRepair, mostRepair float64
-	}{{wire.Repair, 30, 1, 0.1, 0.35}, {wire.Endangered, 30, 1, 0.35, 0.65}, {wire.Repair, 1, 20, 0.008, 0.05}, {wire.Endangered, 1, 20, 0.03, 0.1}} {
+	}{
+		{wire.Repair, 30, 1, 0.7, 0.85}, {wire.Endangered, 30, 1, 0.85, 0.96},
+		{wire.Repair, 20, 20, 0.7, 0.85}, {wire.Repair, 5, 20, 0.5, 0.85}, {wire.Endangered, 20, 20, 0.8, 0.96},
+		{wire.Repair, 1, 20, 0.15, 0.85}, {wire.Endangered, 1, 20, 0.15, 0.96}, // one connection can't use its whole part
+	} {
 		r := newRig(t)
 		p := r.parcel(1, 1, 1, 1<<20)
 		n := r.relay(mbit(100), p.lot(0))

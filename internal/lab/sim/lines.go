@@ -15,12 +15,12 @@ type line struct {
 }
 
 // room returns the bytes that l can still carry in this tick, without touching
-// the last spare halves of them.
-func (l *line) room(turn int, spareHalves int64) int64 {
+// the last part spare of them.
+func (l *line) room(turn int, spare float64) int64 {
 	if l.turn != turn {
 		l.turn, l.left = turn, l.perTick
 	}
-	return max(0, l.left-l.perTick*spareHalves/2)
+	return max(0, l.left-int64(float64(l.perTick)*spare))
 }
 
 // A class is a fill's priority on a busy line.
@@ -114,22 +114,27 @@ func (w *world) accept(d *job) {
 	d.started = d.started[:0]
 }
 
-// carry moves one tick's bytes. Each class takes what the ones before it left,
-// oldest first, except that rebuilds and routine repair leave handoffs half of a line.
+// A margin is the part of each uplink and downlink that fills must leave unused.
+type margin struct{ up, down float64 }
+
+// carry moves one tick's bytes. Each class takes what the ones before it left, oldest first. But repair leaves
+// users their part of an uplink, and rebuilds and routine repair leave handoffs half of a downlink.
 func (w *world) carry() {
 	w.trickle()
 	w.recount()
-	w.move(urgent, 0)
+	users := 1 / (1 + share.Routine.Weight())
+	w.move(urgent, margin{up: users})
+	w.move(rebuilding, margin{users, 0.5})
+	w.move(routine, margin{users, 0.5})
 	for _, d := range w.jobs {
 		d.serveRecipients()
 		d.seed()
 	}
-	w.move(rebuilding, 1)
-	w.move(routine, 1)
-	w.move(handoff, 0)
-	w.move(rebuilding, 0)
-	w.move(routine, 0)
-	w.move(wave, 0)
+	w.move(urgent, margin{})
+	w.move(handoff, margin{})
+	w.move(rebuilding, margin{})
+	w.move(routine, margin{})
+	w.move(wave, margin{})
 }
 
 // recount has the repairers count their lots' holders by the roster, and moves each fill to the class that follows.
@@ -162,12 +167,12 @@ func (f *fill) listedHolders() (holders, staying int) {
 	return holders, staying
 }
 
-func (w *world) move(c class, spareHalves int64) {
+func (w *world) move(c class, spare margin) {
 	w.fills[c] = slices.DeleteFunc(w.fills[c], func(f *fill) bool {
 		target := &w.all[f.target]
 		over := !target.alive || f.abandoned || f.needless && f.running || f.delivery.over
 		if !over && f.running {
-			w.advance(f, target, spareHalves)
+			w.advance(f, target, spare)
 		}
 		if over = over || f.moved == f.need; over {
 			w.unreserve(f)
@@ -177,19 +182,19 @@ func (w *world) move(c class, spareHalves int64) {
 	})
 }
 
-func (w *world) advance(f *fill, target *relay, spareHalves int64) {
-	if f.rebuild && spareHalves == 0 {
+func (w *world) advance(f *fill, target *relay, spare margin) {
+	if f.rebuild && spare.down == 0 {
 		f.copyIfPossible()
 	}
 	limit := f.need
 	if !f.ordered {
 		limit = f.stripe.seeded
 	}
-	want := min(limit-f.moved, target.down.room(w.turn, spareHalves))
+	want := min(limit-f.moved, target.down.room(w.turn, spare.down))
 	if want <= 0 {
 		return
 	}
-	got, sourced := w.draw(f, want, spareHalves)
+	got, sourced := w.draw(f, want, spare.up)
 	if !sourced && f.rebuild {
 		f.abandoned = true
 	} else if !sourced {
@@ -206,9 +211,9 @@ func (w *world) advance(f *fill, target *relay, spareHalves int64) {
 
 // draw takes up to want bytes for f from its sources' uplinks, and reports
 // whether it has sources left.
-func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool) {
+func (w *world) draw(f *fill, want int64, spare float64) (got int64, sourced bool) {
 	if f.rebuild {
-		got, sourced = w.drawRows(f.delivery, f.stripe, want, spareHalves)
+		got, sourced = w.drawRows(f.delivery, f.stripe, want, spare)
 		w.report.ReachableRepair += got
 		return got, sourced
 	}
@@ -220,7 +225,7 @@ func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool)
 		source := &w.all[i]
 		spliced := source.outbound && target.outbound
 		if w.serves(source) && (!spliced || !sourced) {
-			n := w.send(source, want-got, spareHalves, spliced)
+			n := w.send(source, want-got, spare, spliced)
 			if got, sourced = got+n, true; f.ordered && (spliced || !source.outbound) {
 				w.report.ReachableRepair += n
 			}
@@ -234,7 +239,7 @@ func (w *world) draw(f *fill, want, spareHalves int64) (got int64, sourced bool)
 
 // drawRows takes up to want bytes of whole rows from a stripe's holders: an even
 // part from each of as many lots as a row has data pieces.
-func (w *world) drawRows(d *job, s *stripe, want, spareHalves int64) (got int64, sourced bool) {
+func (w *world) drawRows(d *job, s *stripe, want int64, spare float64) (got int64, sourced bool) {
 	var taken [256]int64
 	var seen [256]bool
 	each, lots := (want+int64(d.g.Data)-1)/int64(d.g.Data), 0
@@ -247,7 +252,7 @@ func (w *world) drawRows(d *job, s *stripe, want, spareHalves int64) (got int64,
 			if !seen[c.column] {
 				seen[c.column], lots = true, lots+1
 			}
-			n := w.send(source, min(each-taken[c.column], want-got), spareHalves, spliced)
+			n := w.send(source, min(each-taken[c.column], want-got), spare, spliced)
 			taken[c.column], got = taken[c.column]+n, got+n
 		}
 	}

@@ -36,13 +36,13 @@ func (w *world) inOrder(f *fill) []relayIndex {
 }
 
 // send takes up to want bytes from a source's uplink. Spliced ones take as much from that of some reachable relay.
-func (w *world) send(source *relay, want, spareHalves int64, spliced bool) int64 {
-	got := min(want, source.up.room(w.turn, spareHalves))
+func (w *world) send(source *relay, want int64, spare float64, spliced bool) int64 {
+	got := min(want, source.up.room(w.turn, spare))
 	if spliced {
 		from := w.chance.IntN(len(w.live))
 		for i := range w.live {
 			if middle := &w.all[w.live[(from+i)%len(w.live)]]; !middle.outbound {
-				got = w.send(middle, got, spareHalves, false)
+				got = w.send(middle, got, spare, false)
 				break
 			}
 		}
