@@ -19,7 +19,7 @@ var (
 	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
 	// PassCustody asks a relay to make a [Custody] call on behalf of a caller that can't reach the holder.
 	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
-	// OrderRepair is called by a keeper. It asks the relay to become a holder of lots that lack copies.
+	// OrderRepair is called by a keeper or a draining relay. It asks the relay to become a holder of lots that lack copies.
 	OrderRepair = Call[RepairRequest, RepairReply]{"/v2/mend", 1 << 20, 1 << 20}
 )
 
@@ -104,4 +104,6 @@ type RepairOrder struct {
 	Endangered bool                 `cbor:",omitempty"`
 	// InWave says that many holders have left at once. The lot gives way to lots that lose a holder meanwhile.
 	InWave bool `cbor:",omitempty"`
+	// Spare asks for one copy more than the sender did. It is heeded only while a draining relay holds the lot.
+	Spare bool `cbor:",omitempty"`
 }

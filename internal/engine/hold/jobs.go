@@ -181,6 +181,7 @@ type (
 		Lot      int
 		Peers    []network.Peer
 		Timeout  time.Duration // for the audits, if longer than usual
+		Spare    bool          // see [wire.RepairOrder]
 	}
 	// Surveyed ends a [Survey].
 	Surveyed struct {

@@ -132,7 +132,7 @@ func (m *Machine) startRepairs() {
 
 func (m *Machine) survey(f *fill) {
 	if d := f.repair; !d.surveying {
-		job := Survey{Delivery: f.parent.admitted, Lot: f.index, Peers: d.order.Peers}
+		job := Survey{Delivery: f.parent.admitted, Lot: f.index, Peers: d.order.Peers, Spare: d.order.Spare}
 		if d.rebuild != nil { // a holder that is back may be slow to answer, since the rebuild fills the line
 			job.Timeout = m.surveyInterval()
 		}

@@ -70,7 +70,7 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 // isShort reports whether a lot has too few copies. It audits the lot's supposed holders in parallel, until the
 // answer is certain.
 func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repair.Census, witnesses []network.Peer, timeout time.Duration) bool {
-	if len(witnesses) < a.Copies {
+	if len(witnesses) < census.Copies {
 		return true
 	}
 	ctx, cancel := context.WithCancel(ctx)

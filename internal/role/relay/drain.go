@@ -59,6 +59,8 @@ type drain struct {
 	began, advanced time.Time
 	grants          map[delivery.ID]*statement.Admitted // of deliveries with missing lots
 
+	spares spares
+
 	audits   *semaphore.Weighted
 	mu       sync.Mutex
 	unproved map[holderOf]time.Time // since when a holder has failed to prove a lot to this relay
@@ -71,6 +73,7 @@ type holderOf struct {
 
 func newDrain() *drain {
 	d := &drain{begun: make(chan struct{}), audits: semaphore.NewWeighted(maxDrainAsks), grants: map[delivery.ID]*statement.Admitted{}, unproved: map[holderOf]time.Time{}}
+	d.spares.deliveries = map[delivery.ID]*deliverySpares{}
 	d.begin = sync.OnceFunc(func() { close(d.begun) })
 	return d
 }
@@ -176,6 +179,9 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	for interval := leastDrainInterval; wait.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
 		forGood := d.ordered.Load()
 		left := r.lotsLeft(ctx, policy, forGood)
+		if forGood { // a relay that only rests does so every day
+			d.spares.endRound(policy.Turn)
+		}
 		if d.left.Swap(int64(left)) > int64(left) {
 			d.advanced = time.Now()
 		}
@@ -324,15 +330,22 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 	silent, anywhere := r.silence(ctx), time.Since(r.drain.began) > policy.Refill
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
 	counts := counter.Exposed(counter.Count(holdings), func(id identity.ID) bool { return !vouched[id] && silent(id) })
+	var short, bare []int
 	for lot := range mine.All() {
 		if lot >= len(counts) { // a stray file's name
 			continue
 		}
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
-			left++
+			short = append(short, lot)
+		} else if n.Copies == a.Copies {
+			bare = append(bare, lot)
 		}
 	}
-	return left
+	lacking := delivery.Lots(short...)
+	if wanted := r.drain.spares.note(id, mine.Without(lacking), lacking); wanted != nil {
+		r.orderSpares(ctx, a, wanted, delivery.Lots(bare...), holdings)
+	}
+	return len(short)
 }
 
 // askAnyWay audits a holder directly, or else through a keeper if all keepers count that holder.

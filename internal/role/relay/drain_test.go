@@ -90,3 +90,16 @@ func TestADrainWaitsForLotsThatItCannotRead(t *testing.T) {
 		t.Fatalf("with the only copy of a lot, the status is %+v", s)
 	}
 }
+
+func TestNoSpareCopyIsMadeUnlessAHolderDrains(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	a, b := r.add(nil), r.add(nil)
+	p := r.parcel(1, 1, 2, 4096, 1)
+	p.store(0, a)
+	check(t, p.orderRepair(a, b, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(a)}, Spare: true}))
+	eventually(t, "the mend has ended", func() bool { s := b.status(); return s.Repairing == 0 && s.Filling == 0 })
+	if b.status().Lots != 0 {
+		t.Error("a lot with enough holders was copied")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -82,6 +83,9 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	witnesses := census.Witnesses(job.Peers, holders)
 	if refuser, ok := found.Refuser(job.Lot); ok { // a holder that refuses users would still pass the audit
 		witnesses = slices.DeleteFunc(witnesses, func(peer network.Peer) bool { return peer.ID == refuser })
+	}
+	if job.Spare && slices.ContainsFunc(r.others(found.Of(job.Lot)), func(w placement.Witness) bool { return w.Relay.Draining }) {
+		census.Copies++
 	}
 	short := r.isShort(ctx, a, census, witnesses, max(job.Timeout, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
