@@ -73,3 +73,15 @@ func TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// If the 80 recipients of its two crowds go ahead of repair, this network loses a delivery in the thirtieth hour.
+func TestCrowdsDuringDoubledChurnLoseNothing(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	s := Peak(100)
+	s.Deliveries, s.Largest, s.Coarse, s.Tick = 19, 0, 8, 2*time.Minute
+	s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 34*time.Hour
+	if r := run(t, s); r.Lost > 0 || r.MostLost > 3 {
+		t.Error(r)
+	}
+}
