@@ -327,25 +327,30 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 			vouched[other.ID] = true
 		}
 	}
-	silent, anywhere := r.silence(ctx), time.Since(r.drain.began) > policy.Refill
+	silent := r.silence(ctx)
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
 	counts := counter.Exposed(counter.Count(holdings), func(id identity.ID) bool { return !vouched[id] && silent(id) })
+	short, bare := sortLots(mine, counts, a.Copies, time.Since(r.drain.began) > policy.Refill)
+	if wanted := r.drain.spares.note(id, mine.Without(short), short); wanted != nil {
+		r.orderSpares(ctx, a, wanted, bare, holdings)
+	}
+	return short.Len()
+}
+
+// sortLots returns those of mine that lack copies, and those that have none to spare. anywhere lets any copies do.
+func sortLots(mine delivery.LotSet, counts []placement.Count, copies int, anywhere bool) (_, _ delivery.LotSet) {
 	var short, bare []int
 	for lot := range mine.All() {
 		if lot >= len(counts) { // a stray file's name
 			continue
 		}
-		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
+		if n := counts[lot]; n.Unreached || n.Copies < copies && (!anywhere || n.Anywhere < copies) {
 			short = append(short, lot)
-		} else if n.Copies == a.Copies {
+		} else if n.Copies == copies {
 			bare = append(bare, lot)
 		}
 	}
-	lacking := delivery.Lots(short...)
-	if wanted := r.drain.spares.note(id, mine.Without(lacking), lacking); wanted != nil {
-		r.orderSpares(ctx, a, wanted, delivery.Lots(bare...), holdings)
-	}
-	return len(short)
+	return delivery.Lots(short...), delivery.Lots(bare...)
 }
 
 // askAnyWay audits a holder directly, or else through a keeper if all keepers count that holder.

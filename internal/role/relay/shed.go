@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -10,7 +11,6 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/remote/lookup"
 	"baton/internal/storage/lotstore"
-	"baton/internal/system/wait"
 )
 
 // A shedding is the lots that a relay hands on to come within its capacity.
@@ -70,16 +70,17 @@ func (r *relay) lotsToShed(ctx context.Context, a *statement.Admitted, stored *l
 }
 
 // fellowHolders returns what the other holders keep. It asks only those that have no room, since no other hands lots on.
-func (r *relay) fellowHolders(ctx context.Context, a *statement.Admitted, found lookup.Holders) (fellows []testimony) {
-	relays := r.follower.Roster()
-	for fellow := range wait.Each(found.All(), func(h lookup.Holder) (testimony, error) {
+func (r *relay) fellowHolders(ctx context.Context, a *statement.Admitted, found lookup.Holders) []testimony {
+	relays, fellows := r.follower.Roster(), make([]testimony, len(found.All()))
+	var asking sync.WaitGroup
+	for i, h := range found.All() {
 		if listed, _ := relays.Get(h.ID); listed.Counts() && listed.Free > 0 && h.ID != r.node.Key.ID() {
-			return testimony{Holding: placement.Holding{Relay: listed, Lots: h.Record.Lots}}, nil
+			fellows[i].Holding = placement.Holding{Relay: listed, Lots: h.Record.Lots}
+		} else {
+			asking.Go(func() { fellows[i] = r.ask(ctx, a, h.Peer, askTimeout).kept() })
 		}
-		return r.ask(ctx, a, h.Peer, askTimeout).kept(), nil
-	}) {
-		fellows = append(fellows, fellow)
 	}
+	asking.Wait()
 	return fellows
 }
 
