@@ -8,18 +8,18 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the run that showed it now loses nothing, but 100 unequal relays with lots 8 times too large can still lose one | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk |
+| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | mended in every simulation that showed it; the hardest has little margin | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a cut of up to a tenth of the lender, or 2 MiB, still stays | a correction that cuts or changes more than a tenth of its base is uploaded whole |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
-| D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
+| D9 (K21) | [A drain might never end under churn](drain-under-churn.md) | mended where the network has room for one more copy of the lots | a holder that reboots during another's drain gets the lots that they share copied once more. A drain that churn holds up copies its lots twice. One more field in an order |
 | E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | partly: a password that lapses within one round trip of a burst's start, or is refused only after 2 s, still fails for the whole burst | behind a proxy with a password, a connection that finds three others being opened waits for one acceptance, and at most 2 s |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: the race detector leaves out the record node and the whole networks, and one of the two old failures is still unexplained | 18 MB of stored networks, and more minutes of CI |
 | new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | partly: open if the only node with her vote is down both during the removal and when she is named again | `deputy remove` asks every node once more about each live delivery, and waits up to 2 s for a silent one. Named again, she can't cancel that one delivery. Each dead cancel takes one of the member's 200 places, up to half of them. Naming her again asks and waits likewise. One optional field on the wire |
 | new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | partly: she still exits 1 if her revocation could not reach an unfinished correction, or if the removal never ends | a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end |
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | mended | downloads through it can spend two days' share of its month at once, and it then takes no lots for up to two days |
-| new | [Keepers order needless repairs after a relay has lost the same lots twice](orders-go-on-after-an-old-disk.md) | open. It ends by itself after an hour, and no data is at risk | none |
+| new | [Keepers ordered needless repairs after a relay had lost the same lots twice](orders-go-on-after-an-old-disk.md) | mended | none |
 | none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | mended | five more syncs for each update, and an empty hidden file in its folder meanwhile |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if neither relays nor change times can prove it | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
@@ -205,9 +205,9 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | stated limits: the first lies in signed bytes, and the second in a program that must be upgraded | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
-| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
+| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if its relays are under a quarter of the network | one user can gather its whole quota on a full network, and delay new offers for a day while it does. A restricted offer that has been passed can delay others within that day, also on an emptier network |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages. A commit keeps a copy of its keys |
-| new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: mended where other relays have room for all of the relay's lots of a delivery, and for those of its full fellow holders | those deliveries are `short` until their new copies exist. All of the relay's lots of a delivery are copied, though it may keep some |
+| E4 (K24) | [A relay stayed above a lowered capacity](lowered-capacity.md) | mended | two more fields in a holder's answer. A relay may keep its excess until the other relays are upgraded |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |

@@ -1,15 +1,15 @@
 # A full network lost deliveries if churn stayed doubled for two days
 - Rows: A16
 - Scripts: none; it shows only in the simulator
-- Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines
-- State: partly: the run that showed it now loses nothing, but 100 unequal relays with lots 8 times too large can still lose one
-- Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk
+- Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines, TestRepairAndUsersEachKeepTheirPart, TestCrowdsDuringDoubledChurnLoseNothing
+- State: mended in every simulation that showed it; the hardest has little margin
+- Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths
 
 Listed by a model that read the journal, as a risk. Run for three days, it was a loss.
 
 `batonlab sim --history 30d --doubles-at 2h --for 74h --outages=false --relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m --seed 9201`
 
-## The cause
+## The first cause: admission
 
 Admission counted each relay for its disk D, or for what a third of its line moves in a mean life, R, whichever is less. But a relay starts empty. If stays are a third as long, relays hold R(1 - exp(-D/R)) on average. That equals the old figure where disk or line is much the smaller, and is only 63% of it where they match.
 So the old rule left least margin for the most usual relays. When churn doubled, most lots fell to two copies, and rebuilds then took the lines.
@@ -37,16 +37,39 @@ We tried to make repair bear the old load, mostly among 100 relays with lots 16 
 - Keeping the last fortieth of each disk for rebuilds, so that full relays' idle lines do them. Most rebuilds are not placed by a keeper at all, but begin as copies whose holder leaves.
 - That, with such copies given up; with no rebuild put off; with none on slow relays; and with four times as long for each.
 - Letting routine copies use any free disk, which was worse, and giving keepers more tries.
+- Running 256 repairs at once on a relay, and giving no routine copy to a relay beyond its usable capacity. Both helped a little, and hid the second cause.
+
+## The second cause: crowds starved repair
+
+With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1 --for 50h`, two deliveries were still lost, the first in hour 30. A model traced the bytes that each kind of traffic moved in two hours.
+
+| Hours | Recipients | Routine repair | Routine copies under way, and their mean age | Lots with under three copies |
+|---|---|---|---|---|
+| 12 to 14 | 3.2 TB | 14.4 TB | 70, under a minute | 680 |
+| 18 to 20 | 9.6 TB | 9.5 TB | 332, 36 minutes | 625 |
+| 22 to 24 | 11.2 TB | 4.8 TB | 2,120, 58 minutes | 4,786 |
+| 26 to 28 | 9.0 TB | 2.2 TB | 3,498, 101 minutes | 7,212 |
+
+Repair collapsed as two crowds of 40 began to download. We had taken that for a fault of the simulator, which served recipients first. But real relays did nearly the same.
+All routine repair at a holder weighed a quarter of one recipient. In the engine's test, 20 recipients left it **1.2%** of the uplink, and left last copies 4.6%. Admission counts on a third, and doubled churn needs two thirds.
+
+Repair's weight is now a multiple of all users' weight: 4 for routine repair, 16 for last copies and rebuilds, and a half after a wide outage. The limit of 80% of the uplink stays. The simulator takes its share from the same constant.
+
+| Routine repair's part of a crowded uplink, seed 1, once each | Lost | Lots that lost their last copy |
+|---|---|---|
+| None | 2 | 604 |
+| A fifth | 3 | 430 |
+| A third | 3 | 691 |
+| Half of what urgent repair leaves | 1 | 505 |
+| Two thirds of that | 0 | 482 |
+| **Four fifths, with urgent repair** | 0, also in 74 hours | 269 |
+
+Seed 2 lost three deliveries before, and now none; 38 lots lose their last copy, against 739. Seeds 3 to 14 lose nothing, and no stripe lacks more than three lots. Nor does seed 9201 lose any in a day among 200 relays, half of them outbound-only.
+
+**Wrong guess.** We first built a half, since seed 2 and the first 40 hours of seed 1 looked well. Four times as many tries for keepers made things worse. Repairing first the lots whose holders are slow helped (323 against 482), and was not needed.
 
 ## What is left
 
-With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1`, the rule still lost a delivery in hour 31.
-In runs of that size, thousands of routine copies waited for over half an hour while half of the relays' downlinks were idle, so their sources must have been saturated.
-Two trials helped on seed 2, and were not landed, for lack of time to run them at full size and under attack. By hour 25, 321 lots or more had lost their last copy without them.
+On seed 1 chance takes a third of the fast relays away, and one stripe lacks four lots, of the six that it can spare. The simulator always gives repair its whole part. A real holder does so only if many relays are copying from it: beside 20 recipients, one connection gets about a quarter of the line, and five get over half.
 
-| Trial | Lots that lost their last copy | Why not yet |
-|---|---|---|
-| A relay runs 256 repairs at once, not 16, so that waiting ones block no others | 210 | It needs more memory and connections. |
-| No routine copy goes to a relay beyond its usable capacity, and a last copy only if it must | 117 | A steady network is admitted beyond that capacity. The half about last copies, tried alone, still lost a delivery. |
-
-The simulator may also overstate this. It gives two deliveries 40 recipients each on a network of any size, and serves them before all routine repair, from each lot's oldest holder first.
+Any relay on the roster can ask for bytes as repair. One that spends that bandwidth can now take 80% of a holder's uplink from a crowd, where it got 5%. Downloads beside repair were not timed.
