@@ -187,6 +187,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A mount point that `/etc/fstab` named through a symlink guarded nothing](fstab-symlink-guarded-nothing.md) | mended | none |
 | new; caused by a fix | [A failed `network invite` used up an invite key's places](failed-invite-used-up-places.md) | mended | a small file for each failed invite; a copy of the folder still skips those places |
 | new | [A relay takes the store that it emptied itself for an unmounted one](emptied-store-taken-for-unmounted.md) | open; no fix was tried | none |
+| new | [A send of several paths took along an excluded file's resource fork](fork-of-an-excluded-path.md) | mended | none |
+| new; caused by a fix | [After a rerun with other patterns, a correction denied having any](rerun-lost-the-patterns.md) | mended | none |
+| new | [Three events missed what had happened in between](events-missed-a-second-turn.md) | mended | one more look at the record after each download of a watch. A team that was revoked in steps gets one more event after the upgrade |
 
 ## Before commit 9f0f77b
 

@@ -81,6 +81,9 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	}
 	for _, p := range w.parts {
 		why := w.skipsPart(p)
+		if why == "" && w.isForkOfExcluded(spot{folder: filepath.Dir(p.given)}, p.name, p.mode) {
+			why = isJunk
+		}
 		if k.excludes(p.name, p.given, p.mode) {
 			k.leaveOut(p.path, p.mode)
 			k.leaveOut(inRealFolder(p.given), fs.ModeSymlink) // which it may be

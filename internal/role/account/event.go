@@ -113,7 +113,9 @@ func (v Viewer) eventsOf(s Status, line int, h History, add func(bool, Event, fu
 	}
 	event := func(kind EventKind, about Recipient) Event {
 		turn := link
-		if about.State == record.Failed && kind == RecipientFailed || about.State == record.Revoked && kind == Revoked {
+		if kind == Revoked && slices.ContainsFunc(about.Team, func(r Recipient) bool { return r.RevokedAt.Before(about.RevokedAt) }) {
+			turn += "t" + strconv.FormatInt(about.RevokedAt.UnixMilli(), 10) // its line may be that of a member who left before
+		} else if about.State == record.Failed && kind == RecipientFailed || about.State == record.Revoked && kind == Revoked {
 			turn += "t" + strconv.FormatInt(about.Time.UnixMilli(), 10)
 		}
 		if about.Name, about.Team = house.Name, house.Team; !v.Manages(s) { // the sender has named its links and teams

@@ -139,8 +139,13 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	} else if err != nil {
 		return Result{}, err
 	}
-	s.attempt.Choice = s.choice() // other patterns have taken the same files
-	if known == nil {             // so the delivery is still to be made
+	if s.attempt.Choice != s.choice() { // other patterns have taken the same files
+		if err := s.patternsWriter()(); err != nil {
+			return Result{}, err
+		}
+		s.attempt.Choice = s.choice()
+	}
+	if known == nil { // so the delivery is still to be made
 		err = s.checkRevoked(ctx)
 	} else if checkLive(known) == nil {
 		err = cmp.Or(s.checkProtected(ctx, known), s.warnOfEdits(ctx, known))

@@ -182,8 +182,12 @@ var undoneBy = map[account.EventKind][]account.EventKind{
 
 // news returns e as an event of a kind about s, and whether that is to be told.
 func (w *watch) news(s account.Status, e Event, kind account.EventKind) (_ Event, news bool) {
+	return newsIn(w.History(s.Delivery), s, e, kind)
+}
+
+func newsIn(h account.History, s account.Status, e Event, kind account.EventKind) (_ Event, news bool) {
 	e.Kind, e.Status = kind, s
-	e.Event, news = w.History(s.Delivery).Anew(e.Event, func(t account.Told) bool { return slices.Contains(undoneBy[kind], t.Kind) })
+	e.Event, news = h.Anew(e.Event, func(t account.Told) bool { return slices.Contains(undoneBy[kind], t.Kind) })
 	return e, news
 }
 
@@ -192,8 +196,18 @@ func (w *watch) told(s account.Status, kind account.EventKind) bool {
 }
 
 func (w *watch) tell(s account.Status, e Event, kind account.EventKind) error {
-	if e, news := w.news(s, e, kind); news {
-		return w.Tell(e)
+	here, news := w.news(s, e, kind)
+	if !news {
+		return nil
 	}
-	return nil
+	if undoneBy[kind] != nil { // the same hooks may know its id from another folder
+		var all account.History
+		for _, histories := range w.Elsewhere() {
+			all = append(all, histories[s.Delivery.String()]...)
+		}
+		if again, news := newsIn(append(all, w.History(s.Delivery)...), s, e, kind); news {
+			here = again
+		}
+	}
+	return w.Tell(here)
 }

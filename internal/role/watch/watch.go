@@ -285,6 +285,10 @@ func (w *watch) fetch(ctx context.Context, e *entry, s account.Status, label str
 
 func (w *watch) conclude(ctx context.Context, done outcome) {
 	if done.err == nil {
+		// A correction may have come during the download. If the record can't be read, the files are still told of.
+		if now, _ := w.read(ctx, func(id delivery.ID) bool { return id != done.status.Delivery }); len(now) == 1 {
+			done.status.ReplacedBy = now[0].ReplacedBy
+		}
 		if done.err = w.tell(done.status, Event{Fetched: done.Fetched}, Received); done.err == nil {
 			done.wanted, done.settled = false, true
 			return

@@ -1,0 +1,30 @@
+package sending
+
+import (
+	"os"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+)
+
+func TestExclusionsHoldForForksAndAfterARerun(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		write := func(name, text string) { ct.Check(c, os.WriteFile(c.Path("reel/"+name), []byte(text), 0o600)) }
+		send := func(args ...string) string {
+			return console.Last[struct{ Delivery string }](c, append([]string{"alice send"}, args...)...).Delivery
+		}
+		ct.Check(c, os.Mkdir(c.Path("reel"), 0o700))
+		write("film", "1")
+		write("Font", "")
+		write("._Font", "\x00\x05\x16\x07\x00\x02\x00\x00                \x00\x01\x00\x00\x00\x02\x00\x00\x00\x26\x00\x00\x00\x06SECRET")
+		c.Omits(c.Do("bob show", send("./reel/film ./reel/Font ./reel/._Font --name parts --exclude Font --to bob")), "Font")
+
+		first := send("./reel --to bob --exclude Font")
+		write("private", "x")
+		console.Equal(c, "the rerun's delivery", send("./reel --to bob --exclude Font --exclude private"), first)
+		write("new", "2")
+		c.Omits(c.Do("bob show", send("./reel --replaces", first)), "private")
+	})
+}
