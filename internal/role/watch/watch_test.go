@@ -19,7 +19,8 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 		network, e := recordtest.NewWorld(1).Net, &entry{wanted: true, failures: 20}
 		w := &watch{entries: map[delivery.ID]*entry{{}: e}, Config: Config{
 			Account: &account.Account{Home: &home.Home{Network: network}}, Every: time.Hour,
-			History: func(delivery.ID) account.History { return nil }, Tell: func(Event) error { return nil },
+			Elsewhere: func() []map[string][]string { return nil },
+			History:   func(delivery.ID) account.History { return nil }, Tell: func(Event) error { return nil },
 		}}
 		began := time.Now()
 		w.conclude(t.Context(), outcome{entry: e, err: fault.Later.Errorf("no holder answers")})
