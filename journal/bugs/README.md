@@ -190,6 +190,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A send of several paths took along an excluded file's resource fork](fork-of-an-excluded-path.md) | mended | none |
 | new; caused by a fix | [After a rerun with other patterns, a correction denied having any](rerun-lost-the-patterns.md) | mended | none |
 | new | [Three events missed what had happened in between](events-missed-a-second-turn.md) | mended | one more look at the record after each download of a watch. A team that was revoked in steps gets one more event after the upgrade |
+| new | [An interrupted `relay drain` never told that the drain had ended](finished-drain-never-told.md) | mended | one more small file |
 
 ## Before commit 9f0f77b
 

@@ -179,6 +179,10 @@ func relayDrainCommand(f *folder) *cobra.Command {
 			if cancel {
 				return cancelDrain(cmd, node)
 			}
+			if end, ended := relay.LastDrain(node); ended {
+				return output.For(cmd).Result("relay", end.Status, "The drain ended at "+end.Time.Local().Format("15:04 on 2 January 2006")+
+					", when others held all that this relay held. The network no longer counts on its folder.")
+			}
 			last, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (relay.Status, error) {
 				return drain(ctx, node, tracker)
 			})

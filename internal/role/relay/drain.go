@@ -195,6 +195,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		}
 		r.sayDrained(ctx)
 		d.finished.Store(true)
+		r.noteDrained()
 		_ = wait.Sleep(ctx, drainLinger)
 		return ErrDrained
 	}

@@ -51,6 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := (&shifts{Config: config}).checkStore(); err != nil {
 		return err
 	}
+	forgetDrained(config.Node)
 	m, err := openMeter(config.Node)
 	if err != nil {
 		return err
