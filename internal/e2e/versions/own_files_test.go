@@ -62,6 +62,7 @@ func TestEitherKindOfNoteLetsAnUntouchedFolderUpdate(t *testing.T) {
 				notes := ct.Must(filepath.Glob(filepath.Join(s.bob.Home, "work", "received", "*", lost+"*")))(s)
 				equal(s, "notes of that kind", len(notes), 1)
 				ct.Check(s, os.Remove(notes[0]))
+				s.forgetTimes(s.bob)
 				s.correct()
 				s.render(frame(19))
 				v2 := s.send("--replaces", v1.id)
@@ -124,7 +125,15 @@ func TestAFolderCanGoBackAVersionAndForwardAgain(t *testing.T) {
 	})
 }
 
+// forgetTimes keeps a user's files from being proved by when they arrived.
+func (s *studio) forgetTimes(user *cluster.User) {
+	for _, note := range ct.Must(filepath.Glob(filepath.Join(user.Home, "work", "received", "*", "arrived.*")))(s) {
+		ct.Check(s, os.Chtimes(note, time.Unix(1, 0), time.Unix(1, 0)))
+	}
+}
+
 func (s *studio) forgetSums(user *cluster.User) {
+	s.forgetTimes(user)
 	for _, note := range ct.Must(filepath.Glob(filepath.Join(user.Home, "work", "received", "*", "sums*")))(s) {
 		ct.Check(s, os.Remove(note))
 	}

@@ -14,6 +14,9 @@ import (
 // HasTrueTimes reports whether every change to a file in dir moves its change time, which no program can set back.
 func HasTrueTimes(dir string) bool { return disk{}.timekeeping(dir) == trueTimes }
 
+// IsLocal reports whether dir is known to be on this computer, and so dates its files by this computer's clock.
+func IsLocal(dir string) bool { return disk{}.isLocal(dir) }
+
 // Lifetime returns when the file of entry i was made, and when it last changed. Both are zero if that is not known.
 func (v *View) Lifetime(i int) (made, changed time.Time) {
 	path := v.tree.Path(i)

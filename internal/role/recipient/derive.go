@@ -174,7 +174,7 @@ func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents,
 // addSumsByTimes adds the sums of the files that a receive of e has made in the destination, if their change times show
 // that nothing has touched them since it verified them. That needs neither key nor relay.
 func (r *reception) addSumsByTimes(ctx context.Context, e *earlier, files *dest.View, wanted []int, sums filesum.ByEntry) {
-	if !dest.HasTrueTimes(e.memo.Dir) { // a share dates the notes by another clock
+	if !dest.IsLocal(e.memo.Dir) { // a share dates the notes by another clock
 		return
 	}
 	layout, periods := e.Listing.Layout(), placesOf(r.Home, e.ID).Periods(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
