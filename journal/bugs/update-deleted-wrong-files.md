@@ -17,7 +17,7 @@ A second model found two more cut files that stayed. What a part had brought was
 
 After a version that only cuts, a copy that missed it has the very bytes of a folder in which the files were put back, and so it kept them. The bytes are not all the evidence, though. Putting a file back makes or moves it, or a folder above it, and that sets a change time which no program can set back. If all those times lie before the cutting version's handoff, the file has never left, and it goes. A time before the earlier version's handoff shows a wrong clock, and proves nothing. The time of the home's own note of arrival was considered instead, but a restore renews that.
 
-This is used only on ext4, XFS, Btrfs and F2FS, whose change times baton trusts already. Elsewhere, and for a copy that was made after that handoff, nothing tells the two cases apart: a fresh copy of a folder with a restored file is the same in every respect. There the rule holds that such a file stays, and is named.
+This is used only on ext4, XFS, Btrfs and F2FS, whose change times baton trusts already. Elsewhere, and for a copy that was made after that handoff, nothing tells the two cases apart: a fresh copy of a folder with a restored file is the same in every respect. There the rule holds that such a file stays, and is named. late-copy-keeps-a-cut-scene shows that, as an expected failure.
 
 Adding a file to the cut file's subfolder also spoiled the proof. We considered accepting a folder whose change time equals its modification time, but one that is moved back from a backup and then gets a file looks just the same. A move sets the new parent's change time too, though. So a subfolder now passes if either time is old.
 

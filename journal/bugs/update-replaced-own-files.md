@@ -21,7 +21,7 @@ A second model then tested the fix, and found these:
 - A file that was saved between its proof and its rename was lost. [The plan](update-stopped-halfway.md) checks each file again as it moves it (TestAnUpdateIsTakenBackIfTheUserSavesAFileDuringIt).
 - The allowance for 9f0f77b's half-done updates also applied to this program's, covered cut files, and stored the user's bytes as the sender's. It now needs a merge without a plan, and stores nothing.
 - A part that 9f0f77b had received was refused, since its edge pieces reach into files that are not there. Those pieces are now fetched (TestAPartThatHasOnlyMarksIsProvedWithTheRelaysHelp). A patch's pieces are put together from its own and its lender's.
-- The relays can't help after a cancel or a revocation. Trusting the modification time was rejected: a tagger writes at a file's edge, and keeps its time. But 9f0f77b wrote one note before each receive and one after it. A file that was born and last changed between the two is the one that it verified. That needs trusted change times, and the same destination. Otherwise the home has nothing that depends on the edge's bytes alone, so the file is refused.
+- The relays can't help after a cancel or a revocation. Trusting the modification time was rejected: a tagger writes at a file's edge, and keeps its time. But 9f0f77b wrote one note before each receive and one after it. A file that was born and last changed between the two is the one that it verified. That needs trusted change times, and the same destination. Otherwise the home has nothing that depends on the edge's bytes alone, so the file is refused. copied-old-part-of-a-cancelled-version-is-refused shows that, as an expected failure.
 - A package of one file was listed as ".", and the hint named a version that the user never had (TestARefusalNamesTheVersionThatTheUserSignedFor).
 
 A user who is revoked from the earlier version gets no key, and the marks are keyed, so even a whole, untouched folder was refused. We had thought that no proof was left. But 9f0f77b also kept the lock for proofs with files, which comes from the plain bytes of the whole package. If the folder gives that lock, every file is proved. Its hints for single lots are too short to prove the rest of an edited folder.
