@@ -30,7 +30,7 @@ func (n *Node) AskStore(read func() error) error {
 		}
 		hungStores.Store(store, true)
 		go func() {
-			<-answer
+			_ = <-answer // nobody waits for it any more
 			hungStores.Delete(store)
 		}()
 	}
