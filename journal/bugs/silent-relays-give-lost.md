@@ -14,4 +14,4 @@ They then read the roster again, since a relay that returns during the census is
 
 **Not chosen.** We first expected to need a time after which an absent relay counts as gone. But after any such time silence would give `lost` again. Counting only the holders that the roll call or the keepers name fails once repair has moved the lots and the keepers are down too.
 
-Nine tests took killed or paused relays for a loss. They now expect `unknown` there, and get `lost` from relays that answer without their lots, or are withdrawn.
+Ten tests took killed or paused relays for a loss. They now expect `unknown` there, and get `lost` from relays that answer without their lots, or are withdrawn.
