@@ -61,6 +61,8 @@ type detour struct {
 	proof  *tls.Config // has the key that gateways see
 	linkTo delivery.ID // if that is a link's key
 	only   roster.Filter
+
+	byUploadLink bool // the delivery that only restricts is sent by one
 }
 
 // routes is what some clients have learnt of the ways into a network.
@@ -246,7 +248,7 @@ func (d detour) explain(direct error, detours []error) error {
 		return direct
 	}
 	if len(detours) == 0 {
-		return errRestricted
+		return d.refusal()
 	}
 	for _, err := range detours {
 		if _, unreached := errors.AsType[entryError](err); !unreached {

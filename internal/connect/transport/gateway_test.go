@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/system/sysproxy"
 )
@@ -65,7 +66,7 @@ func TestEveryKindOfClientReachesAGatewayThroughTheSystemsProxy(t *testing.T) {
 	user := NewUserClient(key, new(Line), n)
 	for name, client := range map[string]*Client{
 		"a user's": user, "a link owner's": user.As(key), "a looker's": user.ShowingLink(key, delivery.ID{}),
-		"a restricted one": user.Within(roster.Filter{Regions: []string{"europe"}}), "a fleeting one": user.Fleeting(),
+		"a restricted one": user.Within(roster.Filter{Regions: []string{"europe"}}, statement.Offer{}), "a fleeting one": user.Fleeting(),
 	} {
 		_ = client.Probe(t.Context(), network.Peer{Addr: proxy.Listener.Addr().String()}) // where no node is
 		if asked.Swap(0) != 1 {

@@ -9,26 +9,39 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
 // gatewayListLife is how long a restricted delivery relies on what a gateway has said of the network's gateways.
 const gatewayListLife = time.Minute
 
-var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
-	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
+var errRestricted = errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none")
+
+// The hints for a delivery that no gateway may carry. One that is sent by an upload link can't be widened.
+const (
+	WidenHint   = "use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again"
+	NewLinkHint = "use another connection, or have the files sent by a new upload link that allows a gateway's region or volunteer"
+)
+
+func (d detour) refusal() error {
+	if d.byUploadLink {
+		return fault.WithHint(errRestricted, NewLinkHint)
+	}
+	return fault.WithHint(errRestricted, WidenHint)
+}
 
 // ErrNoMiddle is why an outbound-only relay is not asked for the pieces of a restricted delivery.
 var ErrNoMiddle = fault.Later.Errorf("it has no open port, and a restricted delivery passes no middle relay")
 
 // Within returns a client like c for a delivery's pieces. It uses only the gateways that the delivery's restriction
-// allows, and opens no stream through a middle relay.
-func (c *Client) Within(only roster.Filter) *Client {
+// allows, and opens no stream through a middle relay. The offer decides what a refusal advises.
+func (c *Client) Within(only roster.Filter, offer statement.Offer) *Client {
 	if only.IsZero() {
 		return c
 	}
 	d := c.detour
-	d.only = only
+	d.only, d.byUploadLink = only, offer.Requested() != nil
 	return c.withDetour(d)
 }
 
@@ -51,7 +64,7 @@ func (c *Client) checkCarries(ctx context.Context, g network.Gateway) error {
 		}
 	}
 	if !slices.ContainsFunc(d.net.Gateways(), func(now network.Gateway) bool { return now.ID == g.ID && d.only.Carries(now) }) {
-		return errRestricted
+		return d.refusal()
 	}
 	return err
 }

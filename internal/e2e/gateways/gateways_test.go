@@ -2,6 +2,7 @@
 package gateways
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -219,6 +220,23 @@ func TestARestrictedDeliveryPassesOnlyAGatewayThatItAllows(t *testing.T) {
 		succeed(t, o.User("alice"), "widen", delivery.Delivery, "--regions", "americas")
 		ct.Receive(t, bob, delivery.Delivery, want)
 		ct.Receive(t, house, link, want)
+	})
+}
+
+func TestNobodyIsToldToWidenWhatAnUploadLinkRestricts(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 1, memnet.Reject, cluster.Options{Relays: 6}) // the gateway is in the americas
+		path, _ := ct.Package(t, 0, 1e5, 1)
+		linkFor := func(name string) string {
+			made := o.User("alice").Run(t.Context(), "request", name, "--max", "10MB", "--regions", "europe,asia", "--json")
+			var request struct{ Link string }
+			ct.Check(t, errors.Join(made.Err(), json.Unmarshal([]byte(made.Stdout), &request)))
+			return request.Link
+		}
+		north, south := linkFor("North"), linkFor("South")
+		ct.Fails(t, o.stranger().Run(t.Context(), "send", path, "--request", north, "--timeout", "30s"), 75, "new upload link")
+		id := send(t, o.User("bob"), path, "--request", south).Delivery
+		ct.Fails(t, o.moveIn(o.User("alice")).Run(t.Context(), "receive", id, "--out", t.TempDir(), "--timeout", "30s"), 75, "new upload link")
 	})
 }
 

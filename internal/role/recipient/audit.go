@@ -27,7 +27,7 @@ func (t *transfer) audit(downloading context.Context, job download.Audit) {
 	defer context.AfterFunc(downloading, func() { time.AfterFunc(auditLinger, stop) })()
 	call, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	auditor := holder.Auditor{Client: t.relays.Within(t.record.Holders), Network: t.Home.Network, Delivery: t.record.Admitted, Ticket: t.me.Ticket}
+	auditor := holder.Auditor{Client: t.relays.Within(t.record.Holders, t.record.Admitted.Offer), Network: t.Home.Network, Delivery: t.record.Admitted, Ticket: t.me.Ticket}
 	answer, err := auditor.AskAt(call, job.Peer, custody.Spot{Lot: job.Piece.Lot.Index, Row: job.Piece.Row})
 	if job.First && (err != nil || answer.Lots.Has(job.Piece.Lot.Index)) {
 		t.finder.complain(ctx, job.Peer.ID)

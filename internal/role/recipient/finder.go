@@ -78,7 +78,7 @@ func (f *finder) refreshRoster() {
 // fill a router's table.
 func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	s := f.session
-	f.lookup = lookup.Finder{Client: s.relays.Within(rec.Holders).Fleeting(), Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
+	f.lookup = lookup.Finder{Client: s.relays.Within(rec.Holders, rec.Admitted.Offer).Fleeting(), Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
 	read := func(ctx context.Context) (custody.RollCall, error) {
 		if rec.Certificate == nil || len(rec.Release) > 0 {
 			return custody.RollCall{}, nil

@@ -51,7 +51,7 @@ func LookBy(ctx context.Context, opts Options, link *identity.Key) (_ *Look, err
 		}
 		return err
 	})
-	l.opts.Client = opts.Client.ShowingLink(link, opts.Delivery).Within(l.Holders) // gateways know nothing of the home yet
+	l.opts.Client = opts.Client.ShowingLink(link, opts.Delivery).Within(l.Holders, statement.Offer{}) // gateways know nothing of the home yet
 	return l, err
 }
 

@@ -102,7 +102,7 @@ func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, 
 		Limit: t.Client.Line().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole, Punches: true,
 	})
 	t.host = host.New(host.Config{
-		Machine: m, Client: t.relays.Within(t.record.Holders), Do: do, Lane: laneOf, Workers: laneWorkers,
+		Machine: m, Client: t.relays.Within(t.record.Holders, t.record.Admitted.Offer), Do: do, Lane: laneOf, Workers: laneWorkers,
 		Punch:       punch.NewCaller(t.Home.Network, t.relays, t.Delivery, t.me.Ticket).Dial,
 		BufferBytes: tuning.MostMemory, AlignedAt: crypt.NonceBytes,
 	})

@@ -146,7 +146,7 @@ func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
 // place gives each relay its orders, and waits for no answer. A new placement replaces the relay's previous one, so
 // it names the earlier lots too.
 func (f *refill) place(ctx context.Context, held census.Report, orders map[identity.ID][]wire.LotOrder) {
-	caller := holder.Auditor{Client: f.Client.Within(f.lender.Holders), Network: f.Home.Network, Delivery: f.lender.Admitted}
+	caller := holder.Auditor{Client: f.Client.Within(f.lender.Holders, f.lender.Admitted.Offer), Network: f.Home.Network, Delivery: f.lender.Admitted}
 	for id, lots := range orders {
 		f.named[id] = f.named[id].Union(shownBy(held, id).Placed)
 		for _, order := range lots {

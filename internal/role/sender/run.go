@@ -88,7 +88,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	const callsAtOnce = 16 // enough workers for every kind of call to run at once
 	uploading := upload.New(config)
 	r.host = host.New(host.Config{
-		Machine: uploading, Client: s.Client.Within(r.holders()), BufferBytes: tuning.BesideListing(e.g.ListingBytes, 0),
+		Machine: uploading, Client: s.Client.Within(r.holders(), r.attempt.terms()), BufferBytes: tuning.BesideListing(e.g.ListingBytes, 0),
 		AlignedAt: crypt.NonceBytes, // aligns the plaintext like the file's pages, or some processors copy slowly
 		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})

@@ -24,7 +24,7 @@ import (
 const surveyTime = 5 * time.Second
 
 func (r *run) finder() lookup.Finder {
-	return lookup.Finder{Client: r.Client.Within(r.holders()), Network: r.Home.Network, Delivery: r.admitted}
+	return lookup.Finder{Client: r.Client.Within(r.holders(), r.attempt.terms()), Network: r.Home.Network, Delivery: r.admitted}
 }
 
 // surveyor returns a finder that leaves no connection open, since the upload may need all the connections that its

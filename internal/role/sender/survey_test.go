@@ -42,7 +42,7 @@ func TestASurveyPassesOnlyAGatewayThatTheDeliveryAllows(t *testing.T) {
 	relay := network.Peer{Addr: hangUp(t, new(atomic.Int64))}
 	options := Options{Home: &home.Home{Network: n}, Client: transport.NewUserClient(key, new(transport.Line), n)}
 	for region, want := range map[string]int64{"europe": 1, "asia": 0} {
-		r := &run{send: &send{Options: options}, known: &record.Record{Holders: roster.Filter{Regions: []string{region}}}}
+		r := &run{send: &send{Options: options, attempt: new(attempt)}, known: &record.Record{Holders: roster.Filter{Regions: []string{region}}}}
 		_ = r.surveyor().Client.Probe(t.Context(), relay) // no way leads to it
 		if got := calls.Swap(0); got != want {
 			t.Errorf("a delivery for %s called the gateway in europe %d times", region, got)
