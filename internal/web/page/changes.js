@@ -44,7 +44,7 @@ export function changes(id, show) {
       dialog.addEventListener("close", () => events.removeEventListener("me", houses.refresh));
       get("me").then(setMe, () => {}); // a command may have changed the contacts
     },
-    revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: house(r, members) }, signal)),
+    revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: members.length > 0 ? { people: members } : house(r) }, signal)),
     restore: (r) => (r.link ? get(`deliveries/${id}/link-terms?name=${encodeURIComponent(r.name)}`).then((terms) => restore(r, terms), (error) => toast(error.message)) : restore(r)),
     terms: (d) => ask({
       title: "Change when it is deleted", verb: "Change",

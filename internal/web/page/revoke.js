@@ -26,22 +26,24 @@ function effects(d, r, people, left) {
   ];
 }
 
-// askRevoke passes revoke the ids of the chosen members of a team, or none if the whole line is meant.
+// askRevoke passes revoke the ids of the chosen members of a team, or none if the line itself is meant.
 export function askRevoke(d, r, revoke) {
   const people = r.team?.filter(isGood) ?? [r], said = h(".stack");
   const boxes = people.map((person) => h("input", { type: "checkbox", "data-name": called(person), checked: !r.team || !hasSigned(r), onchange: explain }));
   const ticked = (on) => people.filter((_, i) => boxes[i].checked === on);
+  const itself = h("input", { type: "checkbox", "data-name": "The team itself", onchange: explain });
   function explain() {
+    for (const box of boxes) Object.assign(box, { checked: box.checked || itself.checked, disabled: itself.checked });
     fill(said, ticked(true).length > 0 && effects(d, r, ticked(true), ticked(false)));
   }
   const member = (person, i) => h("label", boxes[i], h("bdi", called(person)), h("code", hasSigned(person) ? "signed" : person.key_collected && "has the key"));
   explain();
   ask({
     title: r.team ? `Revoke people of ${r.name}?` : `Revoke this ${r.link ? "link" : "recipient"}?`, verb: "Revoke", tone: ".danger",
-    content: [r.team && group("Whom to revoke", h(".people", people.map(member))), said],
+    content: [r.team && group("Whom to revoke", h(".people", people.map(member), h("label", itself, "The team itself, whoever is in it in later versions"))), said],
     submit(_, signal) {
       if (ticked(true).length === 0) throw new Error("Tick whom to revoke.");
-      return revoke(ticked(false).length > 0 ? ticked(true).map((person) => person.id) : [], signal);
+      return revoke(r.team && !itself.checked ? ticked(true).map((person) => person.id) : [], signal);
     },
   });
 }
