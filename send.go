@@ -69,6 +69,9 @@ type SendOptions struct {
 	// Again makes a new delivery in the cases where the call would otherwise report an earlier one, or fail with a
 	// [*DiffersError] or a [*RevokedError]. An unfinished upload with the same options is still resumed.
 	Again bool
+	// Despite are the People and Links of a [*RevokedError], to whom the delivery is to go after all. Unlike Again,
+	// it overrides nobody else's revocation. Neither overrides one in the delivery of Resume.
+	Despite Who
 	// Resume is the delivery's id that [Progress] reported in an earlier attempt, if the caller has kept it. With
 	// it, no new delivery is made if that delivery has since been finished or cancelled: see [ErrCancelled]. The
 	// other options must be the same as in that attempt, and Again overrides no revocation in that delivery.
@@ -124,6 +127,9 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		options.Path, options.Parts = options.Parts[0], nil
 	}
 	if options.Later, err = user.Address(o.Later.internal()); err != nil {
+		return options, err
+	}
+	if options.Despite, err = user.Address(o.Despite.internal()); err != nil {
 		return options, err
 	}
 	to, err := user.Address(o.To.internal())

@@ -56,6 +56,10 @@ func housesOf(namings []naming) (h houses) {
 	return h
 }
 
+func (h houses) with(more houses) houses {
+	return housesOf(append(h.namings(), without(more.namings(), h.namings())...))
+}
+
 // namingsIn returns every recipient that a record has named, and as good those that are not revoked.
 func namingsIn(status baton.Status) (all, good []naming) {
 	add := func(n naming, r baton.Recipient) {
@@ -83,7 +87,7 @@ func without[T comparable](all, others []T) []T {
 // planIn returns the current plan of s's delivery. It includes the recipients that s has yet to put on record.
 func (s *sendJob) planIn(status baton.Status) plan {
 	all, good := namingsIn(status)
-	to := housesOf(append(good, without(s.houses().namings(), all)...))
+	to := housesOf(append(good, without(s.houses().with(s.Added).namings(), all)...))
 	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders, s.LinkTerms}
 }
 
@@ -110,7 +114,7 @@ func (a amendment) obstacle(first *sendJob, status baton.Status) string {
 			return "the delivery names " + n.id + " already, and nobody can move into a team, out of one, or to one of another name"
 		}
 	}
-	if len(without(a.dropped(), onRecord)) > 0 { // the first request would name them when it resumes
+	if len(without(a.dropped(), append(onRecord, without(first.Added.namings(), first.houses().namings())...))) > 0 { // the first request would name them when it resumes
 		return "it was stopped before its recipients were on record, so none can be taken off it"
 	}
 	return ""
@@ -152,10 +156,24 @@ func (a amendment) apply(ctx context.Context, client *baton.Client, status baton
 	if !more.IsZero() && err == nil {
 		status, err = client.Widen(ctx, id, more)
 	}
-	if dropped := a.dropped(); len(dropped) > 0 && err == nil {
-		status, err = client.Revoke(ctx, id, housesOf(dropped).who())
+	if revoked := a.revoked(onRecord); len(revoked) > 0 && err == nil {
+		status, err = client.Revoke(ctx, id, housesOf(revoked).who())
 	}
 	return status, err
+}
+
+// revoked returns those of onRecord whom the form has dropped. It names a team only if the form has dropped that too.
+func (a amendment) revoked(onRecord []naming) (all []naming) {
+	for _, n := range a.dropped() {
+		if !slices.Contains(onRecord, n) {
+			continue
+		}
+		if slices.ContainsFunc(a.to.To.Teams, func(t team) bool { return t.Name == n.team }) {
+			n.team = ""
+		}
+		all = append(all, n)
+	}
+	return all
 }
 
 func changed(from, to seconds) *time.Duration {
@@ -165,13 +183,18 @@ func changed(from, to seconds) *time.Duration {
 	return new(to.duration())
 }
 
+// mayOwe reports whether a form has edited another of s's deliveries than this one.
+func (s *sendJob) mayOwe(delivery string) bool {
+	return s.Amended != "" && (s.Amended != delivery || s.AmendedBefore)
+}
+
 // carryOver takes the changes that j's form made to its first delivery, and applies them to the new delivery that j
 // had to begin. Whatever the user has done to the new delivery meanwhile stays. It does not add a recipient whom a
 // send would refuse, or who was added to the first delivery other than through the form: the send has warned that the
 // new delivery is not for them.
 func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
 	s := j.Send
-	if s.Amended == "" || s.Amended == id.String() {
+	if !s.mayOwe(id.String()) {
 		return nil
 	}
 	first, err := client.Status(ctx, s.Amended)
@@ -183,6 +206,10 @@ func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.Deliv
 		return err
 	}
 	changes, stands := amendment{s.plan(), s.planIn(first)}, s.planIn(now)
+	if s.Amended == id.String() { // it can lack only those who were added to a delivery before it
+		changes = amendment{stands, stands}
+		changes.from.To = housesOf(without(stands.To.namings(), s.Added.namings()))
+	}
 	if stands.Expires != changes.from.Expires {
 		changes.to.Expires = changes.from.Expires
 	}

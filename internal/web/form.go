@@ -45,6 +45,7 @@ func (s *server) formOf(r *http.Request) (earlierForm, error) {
 	}
 	status, _, err := s.upload(r.Context(), t)
 	was := t.Job.Send.plan()
+	was.To = was.To.with(t.Job.Send.Added)
 	if status.Standing != "" {
 		was = t.Job.Send.planIn(status)
 	}

@@ -53,10 +53,16 @@ type sendJob struct {
 	// Second allows the send although a delivery of the same files exists with other terms. Unlike Again, it does not
 	// override a revocation.
 	Second bool `json:"second,omitempty"`
+	// Despite are the revoked recipients whom a refusal has named, and to whom the user sends after all.
+	Despite houses `json:"despite,omitzero"`
 	// Amended is the delivery that the user has changed through the form since this request was made.
 	Amended string `json:"amended,omitempty"`
+	// AmendedBefore says that the user had also changed a delivery whose place Amended has taken.
+	AmendedBefore bool `json:"amended_before,omitempty"`
 	// Added are the recipients that the user has added through the form since this request was made.
 	Added houses `json:"added,omitzero"`
+	// Forgone are the recipients that the user had added to the request whose row this one has taken over.
+	Forgone houses `json:"forgone,omitzero"`
 }
 
 // uninherited says what a new version is not to take over from the earlier one.
@@ -127,7 +133,7 @@ func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, err
 	} else if err != nil {
 		return sent, err
 	}
-	return sent, j.carryOver(ctx, client, sent.Delivery)
+	return sent, cmp.Or(j.carryOver(ctx, client, sent.Delivery), j.nameForgone(ctx, client, sent.Delivery))
 }
 
 // cannotGoOn is the error of a send that would need a new delivery, while its request names a recipient who is
@@ -151,7 +157,7 @@ func (j job) sendOptions() baton.SendOptions {
 	o := baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(), ChangesOnly: s.ChangesOnly,
-		NoTitle: s.Drop.Title, NoNote: s.Drop.Note, NoExclude: s.Drop.Exclude,
+		NoTitle: s.Drop.Title, NoNote: s.Drop.Note, NoExclude: s.Drop.Exclude, Despite: s.Despite.who(),
 	}
 	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {
 		o.Keep = nil

@@ -43,6 +43,7 @@ type sendForm struct {
 	Exclude  []string `json:"exclude,omitempty"`
 	Symlinks string   `json:"symlinks,omitempty"`
 	Replaces int      `json:"replaces,omitempty"`
+	Earlier  string   `json:"earlier,omitempty"`
 }
 
 type receiveForm struct {
@@ -56,6 +57,7 @@ type row struct {
 	Number                   int
 	State, Delivery, Heading string
 	Done                     int64
+	Problem                  struct{ Error string }
 }
 
 func openPage(c console.Console, user string) page {

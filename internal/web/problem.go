@@ -20,7 +20,8 @@ type problem struct {
 	Other  string `json:"other,omitempty"`  // the earlier delivery that is the cause
 	Outage bool   `json:"outage,omitempty"`
 
-	inTheWay []int // the entries that Error names or counts
+	inTheWay []int  // the entries that Error names or counts
+	refused  houses // the revoked recipients that Error names
 }
 
 // The remedies for what is in the way of a receive.
@@ -58,7 +59,7 @@ var advice = []struct{ names, hint, remedy string }{
 	{"--copies", "Under Edit, allow more relays or ask for fewer copies. Or try later.", ""},
 	{"`baton receive", "Paste the link again under Receive by link.", ""},
 	{"`baton request --revoke", "Give this one another name, or first revoke that one below.", ""},
-	{"`baton widen", "Tick that version too, or cancel it first.", ""},
+	{"widen them together", "Tick that version too, or cancel it first.", ""},
 	{"run the command without", "Clear the box of that version.", ""},
 	{"`baton join", "Ask the network's operator for an invite.", ""},
 	{"`baton status", "Look at how it stands now, and make the change again if you still want it.", ""},
@@ -119,7 +120,9 @@ func (p *problem) aboutProxy() bool {
 		p.Hint, p.Remedy, p.Outage = "Enter the user name and password that you use for your office's proxy.", "proxy", false
 	case strings.Contains(p.Hint, "HTTPS_PROXY"):
 		p.Hint, p.Remedy = "Check this computer's connection. If your office has a proxy, enter its address.", "proxy"
-	case strings.HasPrefix(p.Hint, "ask whoever runs the proxy"):
+	case p.Hint == transport.WidenHint:
+		p.Hint, p.Outage = "Use another connection, or have the sender allow a gateway's region or volunteer on the delivery's page. Then try again.", false
+	case strings.HasPrefix(p.Hint, "ask whoever runs the proxy"), p.Hint == transport.NewLinkHint:
 		p.Outage = false
 	default:
 		return false
@@ -140,6 +143,7 @@ func (p *problem) aboutSend(err error) bool {
 	case isRevoked:
 		p.Error, p.Hint = refusal.Error(), "Nothing was sent. Under Edit, leave them out. If you do mean them, choose Send after all."
 		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
+		p.refused = houses{People: textOf(refusal.People), Links: refusal.Links}
 	case isDiffers:
 		p.Error = "you have already sent these files to these people, with another title, note or terms"
 		p.Hint = "That delivery stays as it is, and its page can change its terms. Or make a second one beside it."

@@ -123,6 +123,7 @@ func (ts *transfers) goOn(number int, j job, changes amendment, row transferView
 			return nil, err
 		}
 		first := *t.Job.Send // a copy, since other goroutines may be reading the original
+		first.AmendedBefore = t.owesEdits()
 		first.Amended, first.Called, first.Unnamed, first.Portable = t.Delivery, j.Send.Called, nil, j.Send.Portable
 		first.Added = housesOf(append(without(first.Added.namings(), append(changes.dropped(), changes.added()...)), changes.added()...))
 		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links

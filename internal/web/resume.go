@@ -25,6 +25,7 @@ func (j job) work() job {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), func(a, b baton.ID) int { return bytes.Compare(a[:], b[:]) })
 		send.Again, send.Second, send.Amended, send.Added, send.Called, send.Unnamed = false, false, "", houses{}, nil, nil
+		send.Despite, send.Forgone, send.AmendedBefore = houses{}, houses{}, false
 		j.Send = &send
 	}
 	if j.Receive != nil {

@@ -44,10 +44,13 @@ func (t *transfer) covers(other *transfer) bool {
 		elsewhere := other.Leftover && !t.sharesFolder(other) // the user may want the files in that folder too
 		return t.State == done && t.Delivery == other.Delivery && !elsewhere && (!t.Outcome.Partial || slices.Equal(mine.Receive.Entries, theirs.Receive.Entries))
 	case other.Delivery != "":
-		return t.Delivery == other.Delivery
+		return t.Delivery == other.Delivery && (t.State != done || !other.owesEdits())
 	}
 	return t.State == done && samePathsAndHouses(mine, theirs) && mine.Send.takesAllOf(theirs.Send)
 }
+
+// owesEdits reports whether a send has edits that [job.carryOver] may have yet to make.
+func (t *transfer) owesEdits() bool { return t.Job.Send.mayOwe(t.Delivery) }
 
 // settle updates the rows that are not running from these records, and from the disk.
 func (ts *transfers) settle(statuses ...baton.Status) {
@@ -124,6 +127,9 @@ func (t *transfer) ending(s *baton.Status) state {
 	case s.Standing == baton.Cancelled || s.Cancelled && !t.Sending:
 		return cancelled
 	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with fewer copies, a resume still has work to do
+		if s.State != baton.Expired && (t.Job.Send.Earlier != "" || t.owesEdits()) { // s does not show the steps after the handoff
+			return ""
+		}
 		return replaced
 	case s.State == baton.Expired || s.Released || s.OnlyLent:
 		return expired

@@ -80,7 +80,7 @@ func (ts *transfers) steer(number int, action string) error {
 			t.resume()
 		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
 			s := *t.Job.Send // a copy, since other goroutines may be reading the original
-			s.Second, s.Again, t.Job.Send = true, s.Again || action == despiteRevocation, &s
+			s.Second, s.Despite, t.Job.Send = true, s.Despite.with(t.Refused), &s
 			t.resume()
 		case action == "remove" && t.Leftover:
 			err = errLeftover

@@ -84,6 +84,8 @@ type transfer struct {
 	Hidden []byte `json:"hidden,omitempty"`
 	// InTheWay has the entries that the problem of a receive names or counts.
 	InTheWay []int `json:"in_the_way,omitempty"`
+	// Refused has the revoked recipients that the problem of a send names.
+	Refused houses `json:"refused,omitzero"`
 	// Overwritten has the paths of a finished receive that a later receive has replaced. They are relative to its
 	// folder.
 	Overwritten [][]byte `json:"overwritten,omitempty"`
@@ -138,6 +140,6 @@ func (t *transfer) finish(result outcome, err, cut error) {
 		t.State = then
 	default:
 		t.State, t.Problem = failed, problemOf(err)
-		t.InTheWay = t.Problem.inTheWay
+		t.InTheWay, t.Refused = t.Problem.inTheWay, t.Problem.refused
 	}
 }

@@ -173,6 +173,9 @@ func (ts *transfers) edited(number int) (*transfer, error) {
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
+		if j.Send != nil {
+			j.Send = j.Send.after(t)
+		}
 		if t.change(j); t.Sending && t.State != running {
 			t.Job.former, t.Delivery = t.Delivery, "" // this is a new request, whatever became of the earlier delivery
 			t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders
@@ -224,8 +227,8 @@ func (ts *transfers) save() error {
 func (ts *transfers) warn(t *transfer, message string) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if len(t.Warnings) < maxWarnings {
-		t.Warnings = append(t.Warnings, inPageWords(message))
+	if message = inPageWords(message); len(t.Warnings) < maxWarnings && !slices.Contains(t.Warnings, message) { // a run may try its send twice
+		t.Warnings = append(t.Warnings, message)
 		ts.announce()
 	}
 }

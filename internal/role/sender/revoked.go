@@ -45,7 +45,7 @@ func (s *send) checkRevoked(ctx context.Context) error {
 		return err
 	}
 	earlier = append(s.overlapping(all), earlier...)
-	if s.Again { // it was given before the delivery of Resume was made, and so before any revocation in it
+	if s.Again || !s.Despite.empty() { // it was given before the delivery of Resume was made, and so before any revocation in it
 		resumed := slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })
 		if refusal, err := s.findRevoked(ctx, resumed); err != nil || !refusal.Who.empty() {
 			return cmp.Or(err, refusal.withHint())
@@ -62,9 +62,9 @@ func (e *RevokedError) withHint() error {
 	return fault.WithHint(e, "leave them out, or add --again to send to them after all")
 }
 
-// unlessAgain returns refusal, or with Again only warns of it.
+// unlessAgain returns refusal, or only warns of it with Again, or if Despite has all whom it names.
 func (s *send) unlessAgain(refusal *RevokedError) error {
-	if !s.Again {
+	if !s.Again && !refusal.Who.without(s.Despite).empty() {
 		return refusal.withHint()
 	}
 	s.Progress.Warn(refusal.text + "; the new delivery is for them all the same")
@@ -95,7 +95,7 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 			continue
 		default:
 			named, where = named.without(s.settled(d.id)), where+" (whose paths this home does not know)"
-			if s.Again && !named.empty() {
+			if !named.empty() { // this counts only if the refusal is overridden
 				s.overridden = append(s.overridden, overridden{d.id, named})
 			}
 		}

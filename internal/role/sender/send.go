@@ -69,6 +69,8 @@ type Options struct {
 	// Again makes a new delivery, even if an earlier delivery is still in custody, had another request, or has
 	// revoked someone.
 	Again bool
+	// Despite are the revoked people and links to whom a new delivery may go without Again.
+	Despite Addressees
 	// Replaces, if set, is the delivery of which this is the next version. If no recipients are given, the new
 	// version goes to that delivery's recipients. See [Editor.Inherit].
 	Replaces delivery.ID
