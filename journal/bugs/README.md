@@ -381,6 +381,11 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | none (leads) | [Leads on the commands that break no promise](small-leads-on-commands.md) | no bug | none |
 | new | [`watch --once` exited 0 though it could print no event](once-drops-its-output.md) | mended | with `--once`, such a run exits 1 or 141, also if its hooks were told |
 | new | [A relay with over 42 deliveries learned of no revocation](empty-answers-were-refused.md) | mended | a list in a peer's message may take 4 KiB more than eight times its bytes, where it was 1 KiB. A relay of an earlier release has the bug until it is upgraded |
+| new | ["Send after all" also sent to people whom it had not named](send-after-all-included-others.md) | mended | one more field in Go, `SendOptions.Despite`; a row that failed in an earlier release asks once more |
+| new | [Revoking a team's last member on the page revoked the successor](page-revoked-a-leavers-successor.md) | mended | barring a team on the page takes one more tick |
+| new | [The page dropped a correction that had not marked the earlier version](page-dropped-an-unmarked-correction.md) | mended | a stopped correction that a command has finished keeps its row until Resume or Remove |
+| new | [A second Edit dropped whom the first had added](second-edit-dropped-the-first.md) | mended | up to three more queries after the handoff of such a send |
+| new | [The advice for a delivery that no gateway may carry was wrong](wrong-advice-behind-a-gateway.md) | mended | none |
 | new | [A rerun and `add` said nothing of a withdrawn recipient](withdrawn-recipient-unsaid.md) | mended | one more round trip to the record nodes in a rerun, and in an `add` of someone who is awaited already |
 | new | [After the release, `status` no longer said that the sender is withdrawn](ended-delivery-hid-a-withdrawn-sender.md) | mended | one more round trip in a recipient's `status` of an ended delivery |
 | B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended, by [two forms of list](../lists-of-recipients.md) | a list in any other form must be rewritten |
