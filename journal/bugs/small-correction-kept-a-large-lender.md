@@ -1,9 +1,9 @@
 # A small correction kept all of a cancelled version on the relays
 - Rows: B13 of the list at 9f0f77b
-- Scripts: cancel-keeps-what-a-correction-cut, cancel-keeps-the-cut-part-of-a-lender, cancel-keeps-a-small-cut (open)
-- Tests: TestAVersionThatIsMostlyCutIsDeletedAtItsCancel, TestACorrectionBorrowsOnlyIfItCutsATenthOrLess
-- State: partly: a cut of up to a tenth of the lender, or 2 MiB, still stays
-- Cost: a correction that cuts or changes more than a tenth of its base is uploaded whole
+- Scripts: cancel-keeps-what-a-correction-cut, cancel-keeps-the-cut-part-of-a-lender (open), correction-of-an-eighth-uploads-everything
+- Tests: TestAVersionThatIsMostlyCutIsDeletedAtItsCancel
+- State: partly: a correction that needs half of its lender or more still keeps all of it
+- Cost: a correction that cuts or changes more than half of its base is uploaded whole
 
 Found by a model that read the manual's caveats. A sender cut a secret of 200 MB from a film of 2 MB, and cancelled the first version. All of it stayed on the relays and in her quota.
 
@@ -13,12 +13,12 @@ We considered releasing by lot, and did not build it. A borrowed piece is protec
 
 On a second look we found no fix in the sender alone, and built none. It could only borrow nothing once a file is cut, and cutting one scene would then cost the upload of the whole film.
 
-## A tenth in place of a half
+## A tenth in place of a half, which was undone
 
-The send now borrows only if it drops at most a tenth of the lender's pieces. One changed place may spoil 2 MiB, so that much is allowed too, unless it is over half. Overwritten bytes count like cut ones, since a wrong file that is replaced by the right one stays just as well. A third version adds up the cuts of both.
-A correction that changes a fifth now uploads five times as much, and one that only cuts a fifth uploads the rest in place of nearly nothing.
+Commit 4e265e66 let a send borrow only if it dropped at most a tenth of the lender's pieces, or 2 MiB. The script then said "right", but a smaller cut still stayed.
+A model that tested it rendered one reel of eight again. All eight were uploaded, and with a quota of 1.5 times the film the correction waited where it had been handed off. That broke the promise that a correction uploads only its changes, so we undid it.
 
-This moves the bound, and does not remove the cause. We weighed these ways to remove it, and built none:
+It had moved the bound, and not removed the cause. We weighed these ways to remove it, and built none:
 
 | Way | Why not |
 |---|---|
@@ -28,5 +28,3 @@ This moves the bound, and does not remove the cause. We weighed these ways to re
 | Have holders erase the cut pieces | A row's parity gives back up to six of its pieces. The parity would have to be made anew, which changes sealed roots, audits and repair on relays that upgrade late |
 
 So with these formats a small cut can be cheap, or be deleted at the cancel, but not both. A sender chooses the second by cancelling first.
-
-TestFewPiecesOfACorrectionWaitForTheirOtherPart changed 60 pieces, which was over a tenth. It now inserts as many, so that its correction still borrows.

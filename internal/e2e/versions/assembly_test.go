@@ -3,7 +3,6 @@ package versions_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,11 +17,8 @@ func TestFewPiecesOfACorrectionWaitForTheirOtherPart(t *testing.T) {
 		path, out := filepath.Join(s.reel, movie), s.TempDir()
 		ct.Check(s, sample.File(path, size, 1))
 		v1, data := s.send("--to", "bob", "--copies", "1"), ct.Must(os.ReadFile(path))(s)
-		piece := s.recordOf(v1.Delivery).Admitted.Geometry.PieceBytes
-		for at := size; at > 0; at -= 350_000 { // a new piece between two old ones, so that the correction cuts nothing
-			added := make([]byte, piece)
-			_, _ = s.random.Read(added)
-			data = slices.Insert(data, at-(frames*frameBytes+at)%piece, added...)
+		for at := 0; at < size; at += 350_000 {
+			data[at] ^= 255
 		}
 		s.write(path, "a longer header"+string(data))
 		v2 := s.send("--replaces", v1.id)

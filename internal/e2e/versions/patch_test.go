@@ -14,7 +14,6 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
-	"baton/internal/lab/kit/sample"
 )
 
 // little is what a correction may move, all fixed costs included. The reel has three times as much.
@@ -343,24 +342,5 @@ func TestAVersionThatIsMostlyCutIsDeletedAtItsCancel(t *testing.T) {
 		s.edit("cancel", v1.id)
 		s.awaitRelease(v1.id)
 		s.receive(s.bob, v2.id, s.TempDir())
-	})
-}
-
-func TestACorrectionBorrowsOnlyIfItCutsATenthOrLess(t *testing.T) {
-	inStudio(t, func(s *studio) {
-		for name, bytes := range map[string]int64{"film": 24e6, "outtake": 2.4e6, "secret": 1.6e6} {
-			ct.Check(s, sample.File(filepath.Join(s.reel, name), bytes, uint64(bytes)))
-		}
-		v1 := s.send("--to", "bob", "--copies", "1")
-		ct.Check(s, os.Remove(filepath.Join(s.reel, "outtake")))
-		v2 := s.send("--replaces", v1.id)
-		equal(s, "the lender after a small cut", v2.BorrowsFrom, v1.Delivery)
-		ct.Check(s, os.Remove(filepath.Join(s.reel, "secret")))
-		v3 := s.send("--replaces", v2.id)
-		equal(s, "the lender once an eighth is cut", v3.BorrowsFrom, baton.DeliveryID{})
-		s.edit("cancel", v1.id)
-		s.edit("cancel", v2.id)
-		s.awaitRelease(v1.id)
-		s.receive(s.bob, v3.id, s.TempDir())
 	})
 }

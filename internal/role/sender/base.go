@@ -24,9 +24,6 @@ import (
 // A patch must save one byte in leastSavedOneIn, since it depends on its base and may keep the whole base on the relays.
 const leastSavedOneIn = 10
 
-// A loan may keep one in mostDroppedOneIn of the lender's bytes without needing them, or what one changed place spoils.
-const mostDroppedOneIn, onePlaceBytes = 10, 2 << 20
-
 // planPatch returns the patch of the next attempt and completes s.next, or returns nil if all must be uploaded.
 // whole and key are the new version's.
 func (s *send) planPatch(ctx context.Context, whole geometry.Geometry, key crypt.Key) (*patching, error) {
@@ -52,21 +49,20 @@ func (s *send) planPatch(ctx context.Context, whole geometry.Geometry, key crypt
 	if saved := whole.ContentBytes - stated.RecipeBytes - p.NewBytes; saved <= whole.ContentBytes/leastSavedOneIn || len(p.Extents) > patch.MaxExtents || stated.RecipeBytes > statement.MaxRecipeBytes {
 		return s.uploadAll("the files have too little in common with delivery "+known.ID.Short(), nil)
 	}
-	if stated.Borrows() && dropsMuch(p.Patch, base.Geometry) {
-		return s.uploadAll("borrowing would keep all of delivery "+known.ID.Short()+" on the relays, though much of it is cut or changed", nil)
+	if stated.Borrows() && dropsMost(p.Patch, base.Geometry) {
+		return s.uploadAll("borrowing would keep all of delivery "+known.ID.Short()+" on the relays, though most of it is cut or changed", nil)
 	}
 	s.next.Version.Patch = stated
 	return p, nil
 }
 
-// dropsMuch reports whether p cuts or changes more than a small part of its base. Relays delete a delivery only as a
-// whole, so a loan would keep that part beyond the base's end.
-func dropsMuch(p *patch.Patch, base geometry.Geometry) bool {
-	dropped := base.ContentBytes
+// dropsMost reports whether p needs less than half of its base's contents. Relays delete a delivery only as a whole.
+func dropsMost(p *patch.Patch, base geometry.Geometry) bool {
+	var needed int64
 	for index := range p.Map(true).Pieces(base) {
-		dropped -= int64(base.Span(index).Length)
+		needed += int64(base.Span(index).Length)
 	}
-	return dropped > max(base.ContentBytes/mostDroppedOneIn, min(onePlaceBytes, base.ContentBytes/2))
+	return needed < base.ContentBytes/2
 }
 
 func (s *send) uploadAll(why string, err error) (*patching, error) {
