@@ -1,10 +1,12 @@
 # After a rerun with other patterns, a correction denied having any
 - Rows: new; caused by a fix
-- Scripts: rerun-makes-a-correction-forget-its-patterns
+- Scripts: rerun-makes-a-correction-forget-its-patterns, rerun-drops-a-pattern-for-the-correction
 - Tests: TestExclusionsHoldForForksAndAfterARerun
 - State: mended
 - Cost: none
 
 A model repeated a finished send with one more `--exclude`, which took the same files. The correction then exited 2, since "this home has not kept the patterns". It came with the inheriting of patterns.
 
-The rerun stored the hash of its patterns, but only an upload stored the patterns. A rerun that changes them now stores them first.
+The rerun stored the hash of its patterns, but only an upload stored the patterns. A rerun that adds patterns now stores them first.
+
+My first form stored any rerun's patterns, since I took the latest command for the user's wish. A model then reran with one pattern less while the private folder was away, and the correction sent that folder. After such a rerun, the correction asks as before.

@@ -25,6 +25,13 @@ func TestExclusionsHoldForForksAndAfterARerun(t *testing.T) {
 		write("private", "x")
 		console.Equal(c, "the rerun's delivery", send("./reel --to bob --exclude Font --exclude private"), first)
 		write("new", "2")
-		c.Omits(c.Do("bob show", send("./reel --replaces", first)), "private")
+		second := send("./reel --replaces", first)
+		c.Omits(c.Do("bob show", second), "private")
+
+		ct.Check(c, os.Rename(c.Path("reel/private"), c.Path("private")))
+		console.Equal(c, "the rerun's delivery", send("./reel --exclude Font --replaces", first), second)
+		write("private", "y")
+		write("newer", "3")
+		ct.Fails(c, c.Try("alice send ./reel --replaces", second), 2, "--no-exclude")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
 )
@@ -22,6 +23,7 @@ var ErrTwin = errors.New("a copy of this relay is already running")
 // restart or a move, that reaches nothing, or this process. Only an answer under the relay's own key counts, so no
 // record node can make the relay stop.
 func (f *Follower) twinLoop(ctx context.Context) {
+	met := map[roster.Boot]int{}
 	for tries := 0; ctx.Err() == nil; {
 		changed := f.Changed()
 		entry, listed := f.Roster().Get(f.config.Node.Key.ID())
@@ -30,9 +32,10 @@ func (f *Follower) twinLoop(ctx context.Context) {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, locateTimeout)
-		own := f.process()
-		if other, err := transport.Do(call, f.config.Client, entry.Peer(), wire.Twin, own); err == nil {
-			f.meet(own, other, " at "+entry.Addr)
+		byAge := met[entry.Boot] < meetingsByAge
+		if other, err := transport.Do(call, f.config.Client, entry.Peer(), wire.Twin, f.process(byAge)); err == nil {
+			met[other.Boot]++
+			f.meet(f.process(byAge), other, " at "+entry.Addr)
 		}
 		cancel()
 		tries++
@@ -44,31 +47,35 @@ func (f *Follower) serveTwin(_ context.Context, from identity.ID, other wire.Pro
 	if from != f.config.Node.Key.ID() {
 		return wire.Process{}, wire.Forbidden.Refuse("only the relay's own key may ask")
 	}
-	own := f.process()
+	own := f.process(true)
 	f.meet(own, other, " elsewhere")
 	return own, nil
 }
 
-func (f *Follower) process() wire.Process {
-	return wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli(), Age: max(time.Since(f.config.Started).Milliseconds(), 1)}
+func (f *Follower) process(withAge bool) wire.Process {
+	own := wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli()}
+	if withAge {
+		own.Age = max(time.Since(f.config.Started).Milliseconds(), 1)
+	}
+	return own
 }
 
-// leastAgeGap is the difference in age, in milliseconds, that a call's own delay is unlikely to explain.
-const leastAgeGap = 500
+// If two processes began within a call's delay, each finds itself the older. After so many calls, they go by dates.
+const meetingsByAge = 3
 
-// compareStarts orders two processes by how long they have run, since their clocks may disagree. If that is close or
-// unknown, it goes by their dates, which are the same in every call.
+// compareStarts orders two processes by how long they have run, since their clocks may disagree. If one does not say
+// that, it goes by their dates, which are the same in every call.
 func compareStarts(a, b wire.Process) int {
-	if a.Age != 0 && b.Age != 0 && max(a.Age-b.Age, b.Age-a.Age) > leastAgeGap {
+	if a.Age != 0 && b.Age != 0 {
 		return cmp.Compare(b.Age, a.Age)
 	}
 	return cmp.Or(cmp.Compare(a.Started, b.Started), bytes.Compare(a.Boot[:], b.Boot[:]))
 }
 
-// meet stops the later of two processes that run the same relay. Both compare what was said in one call, so exactly
-// one stops.
+// meet stops the later of two processes that run the same relay. own is measured after other, so a delay
+// never stops the earlier one.
 func (f *Follower) meet(own, other wire.Process, where string) {
-	if other.Boot == own.Boot || compareStarts(own, other) < 0 {
+	if other.Boot == own.Boot || compareStarts(own, other) <= 0 {
 		return
 	}
 	since := time.UnixMilli(other.Started).Format(time.DateTime)

@@ -23,10 +23,24 @@ func TestTheLaterTwinStopsWhateverItsClockSays(t *testing.T) {
 		"a slow clock":       {Started: 1, Age: 900},
 		"a fast clock":       {Started: now + day, Age: 900},
 		"an earlier version": {Started: now},
-		"a moment later":     {Started: running.Started + 10, Age: running.Age + 20},
+		"a moment later":     {Started: running.Started + 10, Age: running.Age - 10},
+		"then, and slow":     {Started: 1, Age: running.Age - 10},
 	} {
 		if stops(running, later) || !stops(later, running) {
 			t.Errorf("%s: the later copy is not the one that stops", name)
+		}
+	}
+}
+
+// Each measures its own age after it has heard the other's.
+func TestADelayNeverStopsTheEarlierTwin(t *testing.T) {
+	for _, gap := range []int64{0, 10, 400, 5000} {
+		for _, delay := range []int64{0, 20, 4900, 60_000} {
+			f := &Follower{twin: make(chan error, 1)}
+			f.meet(wire.Process{Boot: roster.Boot{1}, Started: 1.8e12, Age: 100 + gap + delay}, wire.Process{Started: 1, Age: 100}, "")
+			if len(f.twin) > 0 {
+				t.Errorf("it stops for a copy that began %d ms later, after a delay of %d ms", gap, delay)
+			}
 		}
 	}
 }

@@ -27,6 +27,26 @@ type excluded struct {
 	Traces   []source.Trace `cbor:",omitempty"`
 }
 
+func (s *send) patterns() excluded {
+	return excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces()}
+}
+
+// addPatterns keeps the patterns of a rerun, unless it drops some of the attempt's. A later version then asks.
+func (s *send) addPatterns() error {
+	id, now := s.attempt.id().String(), s.patterns()
+	then, _ := readNote[excluded](s.Home, memo.Kind, id, excludedFile)
+	if !then.explains(s.attempt.Choice) || len(s.Exclude) == 0 || len(then.droppedBy(s.Exclude)) > 0 {
+		return nil
+	}
+	now.Omitted = bytesOf(slices.Compact(slices.Sorted(slices.Values(stringsOf(slices.Concat(now.Omitted, then.Omitted))))))
+	now.Traces = slices.Concat(now.Traces, then.Traces)
+	return writeNote(s.Home, memo.Kind, id, excludedFile, now)
+}
+
+func (x excluded) droppedBy(patterns []string) []string {
+	return slices.DeleteFunc(stringsOf(x.Patterns), func(p string) bool { return slices.Contains(patterns, p) })
+}
+
 // A layout is what a package's top consists of: the contents of one folder, or several paths.
 type layout struct {
 	Folder []byte   // its whole path
@@ -64,7 +84,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 	}
 	then, kept := readNote[excluded](e.Home, memo.Kind, o.Replaces.String(), excludedFile)
 	if !o.unstated.Exclude {
-		if dropped := slices.DeleteFunc(stringsOf(then.Patterns), func(p string) bool { return slices.Contains(o.Exclude, p) }); len(dropped) > 0 {
+		if dropped := then.droppedBy(o.Exclude); len(dropped) > 0 {
 			e.Progress.Warn("your --exclude takes the place of the earlier version's " + quoted(dropped))
 		}
 		return nil

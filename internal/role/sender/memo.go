@@ -25,17 +25,10 @@ type memoWriter struct {
 func (s *send) beginMemo() *memoWriter {
 	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
 	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
-	w.writing.Go(s.patternsWriter())
-	return w
-}
-
-// patternsWriter returns a call that keeps the attempt's patterns for a later version.
-func (s *send) patternsWriter() func() error {
-	if len(s.Exclude) == 0 {
-		return func() error { return nil }
+	if patterns := s.patterns(); len(s.Exclude) > 0 {
+		w.writing.Go(func() error { return writeNote(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
 	}
-	id, patterns := s.attempt.id(), excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces()}
-	return func() error { return writeNote(s.Home, memo.Kind, id.String(), excludedFile, patterns) }
+	return w
 }
 
 // keepLock saves the memo's [opening.Lock], and the piece index for a later version. Call it once all rows are

@@ -140,7 +140,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	if s.attempt.Choice != s.choice() { // other patterns have taken the same files
-		if err := s.patternsWriter()(); err != nil {
+		if err := s.addPatterns(); err != nil {
 			return Result{}, err
 		}
 		s.attempt.Choice = s.choice()
