@@ -29,4 +29,31 @@ Restricted deliveries, power cuts, wrong clocks, liars and changes of epoch were
 
 Only 179 of 360 deliveries were handed off. `batonlab check` reported 1,004 `hang`, 8 `lost` and 5 `grudge`, and no other rule. Each `lost` was a receive that the lab stopped at its deadline, of a delivery that someone else had received. One of them ended `safe`, and the other seven got no last verdict.
 
-Lack of CPU is the likely cause, but that is not proved. The load hardly recovered once the faults had ended. A second try, with priority for the record nodes, had 124,000 sockets and 27 handoffs after 400 s, and was stopped.
+The load hardly recovered once the faults had ended. A second try, with priority for the record nodes, had 124,000 sockets and 27 handoffs after 400 s, and was stopped.
+
+## The cause
+
+That run's driver was not kept, so another model wrote `scripts/hundred-relays`. It has the same load, seed and limits, and real timers. Its 15 users and its faults are rebuilt from the account of the 26 machines, with kills in place of power cuts, and no old disk. Each run had 16 cores, which other work also used.
+
+| Build | Deliveries | Load average at the start | Result |
+|---|---|---|---|
+| cc0d72c1 | 360 | 19 | Jammed after all relays restarted at 65 s, with up to 150,000 sockets. Stopped at about 340 s, with 181 handoffs |
+| 9f0f77b | 360 | 270, falling | The same: 94 commands under way at 86 s, and 272 at 157 s. Stopped for lack of disk |
+| cc0d72c1 with counters | 360 | 61 | It got only about 11 cores, and jammed from 45 s on, when only two nodes had been restarted. Stopped at 150 s |
+| The same | 120 | 394, falling | All handed off, with no `lost` and no `grudge`. It caught up after the faults each time. Nine `inbox` and one `custody` broke `hang`, at 16 to 22 s |
+
+**The load needs more processor time than the machine has.** At 45 s, before any large fault, it takes 12 cores and is growing. A package of full width goes to all 104 relays here, and went to 16 on the 26 machines, and each holder costs handshakes and announcements. Once an outage leaves a backlog, nothing is spare to work it off. No run with 360 deliveries had more cores, so it is not shown that one would pass.
+
+The jam then feeds itself. These are counts a second, over all relays, from the third run. Handshakes took 30% of the relays' time in a profile of the first.
+
+| | At 30 s | At 120 s |
+|---|---|---|
+| Handshakes that ended well | 1,200 | 2,160 |
+| Handshakes that failed | 1 | 2,490 |
+| Of those, closed by the relay, mostly because all callers share one address | 0 | 1,480 |
+| Keepers' calls for custody | 140 | 1,800 |
+| Calls for a later epoch | 0 | 750 |
+
+That is 45 handshakes a second for each relay, which is little for a computer of its own. In the first run the five record nodes got 0.4 cores together, and had not caught up a minute after their last restart.
+The slow queries of the last run all came around a partition, while the cores were nearly full. They look like [the known overrun](bugs/README.md) of lists on a busy machine, but were not traced.
+No node ended by itself in that run.

@@ -11,7 +11,8 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | mended in every simulation that showed it; the hardest has little margin | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
-| D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: the number of uploads is bounded, but modelled relays still run out of connections in a rush, and the real run was not repeated | on a small network, sends beyond 128 to 256 wait in line. A killed send keeps its place for 15 minutes |
+| D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: in a rush one modelled relay still closes 66 connections that are in use, where ten closed 6,648. The real run was repeated only at low rates | on a small network, sends beyond 128 to 256 wait in line, and only half as many begin within 30 s. A killed send keeps its place for 15 minutes |
+| new | [104 relays jam on one machine](hundred-relays-jam.md) | open: the machine runs out of processor time, and retries then add to the load | none |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
 | D9 (K21) | [A drain might never end under churn](drain-under-churn.md) | mended where the network has room for one more copy of the lots | a holder that reboots during another's drain gets the lots that they share copied once more. A drain that churn holds up copies its lots twice. One more field in an order |
 | E4 (K26) | [A proxy could see a burst of failed logins](burst-of-failed-proxy-logins.md) | partly: a password that lapses within one round trip of a burst's start, or is refused only after 2 s, still fails for the whole burst | behind a proxy with a password, a connection that finds three others being opened waits for one acceptance, and at most 2 s |

@@ -26,3 +26,5 @@ One fix of [the work that failed CI](../refused-work.md) is left out: it let a l
 
 A model that tested the commands saw, under load, four receives that began seconds before the end of `--keep` lose the data before their first progress. That is [mended](no-overtime-before-the-first-byte.md).
 The data had stayed for its whole term, and a download holds off the release only from its first progress on record.
+
+A model looked for the two deaths again. The lab's children get SIGKILL when the thread that started them ends, but Go ends only a thread that stays locked, and the lab of the first death locked none. `scripts/hundred-relays` keeps every node's stacks and fails if one ends by itself, which none did in its one full run. The jam was not run again. Both are in the README's known issues, with no test, since nothing repeats them.

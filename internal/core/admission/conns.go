@@ -12,6 +12,9 @@ import (
 // relay accepts. Senders add further flows, and holders and recipients need the rest.
 const uploadConns = 256
 
+// openingTime is how long an upload keeps the flows that it dials at its start, before it knows its line's rate.
+const openingTime = 30 * time.Second
+
 // leastSilence outlasts the time between a sender's signs of life, at any time scale.
 const leastSilence = 5 * time.Second
 
@@ -33,6 +36,15 @@ func holdersOf(o Offer) int {
 	return min(placement.HandoffSpread(o.Geometry, o.Copies), o.Geometry.Lots()*o.Copies)
 }
 
+// flows returns how many times an upload counts. If a new one counted only once, all that wait would begin together
+// when many end together, and their first flows would push out the others' connections.
+func (e *entry) flows(now time.Time) float64 {
+	if now.Sub(e.since) < openingTime {
+		return 2
+	}
+	return 1
+}
+
 // connects reports whether the relays have connections for me, beside the running uploads and those that have waited
 // longer for connections. Until own has a twentieth of them, each other invite counts for no more than that, so a few
 // users' offers can't keep anyone out.
@@ -40,7 +52,7 @@ func (g *Gate) connects(own *account, me waiter, r *roster.Roster, now time.Time
 	on, conns := connsOn{r, me.holders, map[string]relaySet{}}, map[*account]float64{}
 	for _, e := range g.offers {
 		if e.stage == uploading && now.Sub(e.heard) < g.silence && (e.account == own || e.account.uploads.good()) {
-			conns[e.account] += on.of(e.holders, e.spread)
+			conns[e.account] += on.of(e.holders, e.spread) * e.flows(now)
 		}
 	}
 	for _, a := range g.accounts {

@@ -25,14 +25,39 @@ func halfOpen(n int) *roster.Roster {
 	return roster.New(list)
 }
 
-// begun makes offers 0 to 299, and returns how many are admitted.
-func begun(gate *admission.Gate, r *roster.Roster, nth func(int, int64) admission.Offer) (admitted int) {
+// begunAt makes offers 0 to 299, and returns how many are admitted.
+func begunAt(gate *admission.Gate, r *roster.Roster, nth func(int, int64) admission.Offer, now time.Time) (admitted int) {
 	for n := range 300 {
-		if gate.Begin(nth(n, 1e8), r, start) == nil {
+		o := nth(n, 1e8)
+		if o.Time = now.UnixMilli() + int64(n); gate.Begin(o, r, now) == nil {
 			admitted++
 		}
 	}
 	return admitted
+}
+
+// begun repeats those offers during the five minutes before the start.
+func begun(gate *admission.Gate, r *roster.Roster, nth func(int, int64) admission.Offer) (admitted int) {
+	for now := start.Add(-5 * time.Minute); now.Before(start); now = now.Add(30 * time.Second) {
+		admitted = begunAt(gate, r, nth, now)
+	}
+	return admitted
+}
+
+func TestWaitingUploadsDoNotAllBeginWhenManyEndTogether(t *testing.T) {
+	gate, r := gateWith(), halfOpen(60)
+	ended := begun(gate, r, offer)
+	for n := range ended {
+		gate.HandedOff(offer(n, 1e8), start)
+	}
+	for _, c := range []struct {
+		after time.Duration
+		want  int
+	}{{0, 64}, {20 * time.Second, 64}, {30 * time.Second, 96}, {time.Minute, 112}} {
+		if running := begunAt(gate, r, offer, start.Add(c.after)) - ended; running != c.want {
+			t.Errorf("%s after %d uploads ended, %d others run, not %d", c.after, ended, running, c.want)
+		}
+	}
 }
 
 func TestOnlyAsManyUploadsBeginAsTheRelaysHaveConnectionsFor(t *testing.T) {

@@ -66,6 +66,7 @@ type entry struct {
 	passed  delivery.ID // the offer for which room was reserved then, if this one overtook it
 	turn    int64       // its [waiter]'s, or 0 if that was before a restart
 	spread  int         // see [holdersOf]
+	since   time.Time   // when it reached its stage
 	heard   time.Time   // its sender's last sign of life
 }
 
@@ -377,7 +378,7 @@ func (g *Gate) Stored() (bytes int64) {
 func (g *Gate) move(o Offer, to stage, now time.Time) {
 	was := g.offers[o.ID]
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed, was.turn, holdersOf(o), now}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed, was.turn, holdersOf(o), now, now}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }
