@@ -203,6 +203,13 @@ func TestAHouseWithOtherMembersOutlastsItsLinksOwner(t *testing.T) {
 		"revoked in every version":      leaves(3, 2, 1),
 		"revoked in the link's version": leaves(1),
 		"revoked as a team of one":      leaves(2),
+		"unless he may have its earlier link": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-link North").id
+			v2 := sendFresh(c, "2", "--replaces", v1)
+			c.Receives("bob", v2.Links[0].Secret, "2/film")
+			sendFresh(c, "3", "--to carol --to-any North=bob,erin --replaces", v2.id)
+			c.Says(c.Try("alice revoke", v2.id, "--to bob").Stderr, v1[:12])
+		},
 		"unless he may have its next link": func(c console.Console) {
 			ids := staffed(c)
 			v4 := sendFresh(c, "4", "--to carol --to-link North --replaces", ids[2]).id

@@ -160,6 +160,7 @@ func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []ident
 // and later versions have other members for them.
 func (e Editor) staffedHouses(all Series, known *record.Record, people []identity.ID) (houses []string) {
 	later, _ := all.only(func(version *record.Record) bool { return version.Number() > known.Number() }).entries()
+	every, _ := all.entries()
 	for _, who := range people {
 		for _, line := range known.Lines(who) {
 			house := entry{Recipient: line}.house()
@@ -170,7 +171,7 @@ func (e Editor) staffedHouses(all Series, known *record.Record, people []identit
 			isMember := func(n entry) bool { return sameHouse(n.Team, house) && !slices.Contains(gone, n.ID) }
 			// The leaver may be the one who has that link.
 			isUnusedLink := func(n entry) bool { return sameHouse(n.Link, house) && n.Owner == identity.ID{} }
-			if slices.ContainsFunc(later, isMember) && !slices.ContainsFunc(later, isUnusedLink) {
+			if slices.ContainsFunc(later, isMember) && !slices.ContainsFunc(every, isUnusedLink) {
 				houses = append(houses, house)
 			}
 		}
