@@ -84,7 +84,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
 | E6 | [On Windows, the last rename could replace a file that had just appeared](windows-rename-replaces.md) | mended. No real Windows has run it | none |
 | new | [A Go program's log showed links and their passphrases](logged-links.md) | mended for every type that the package returns. A caller's own struct that holds a link is still logged by its JSON form | lists of links and of upload links have the named types `Links` and `Requests` |
-| new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | mended | where relays often leave without a word, a delivery that is really gone stays `unknown` until the operator withdraws them. `lost` takes two more round trips |
+| new | [Silent holders give `lost` once the roster has dropped them](silent-relays-give-lost.md) | open: the fix was undone | none |
 | new | [Revoking a link's owner bars the house's other members](link-owner-takes-the-team.md) | mended | one more statement for such a revocation |
 | new | [A send that had only made its offer was listed as empty](stopped-send-had-no-size.md) | mended | in a proof, and in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go |
 | new | [A clock that was set as a receive began put `collected` after `signed`](clock-step-during-a-survey.md) | mended | none |

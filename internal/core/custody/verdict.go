@@ -15,7 +15,7 @@ const Unknown placement.Verdict = "unknown"
 //
 // A copy counts only if its holder shows it. It counts as gone only if someone else says so: its holder answers
 // without it, or the record nodes have dropped that holder from the roster. Silence is neither, since the fault
-// may be the asker's own. Before a user is told of a loss, the census also looks for dropped relays that may return.
+// may be the asker's own.
 type Evidence struct {
 	// Only, unless it is empty, has the lots of the stripes that matter.
 	Only  delivery.LotSet
@@ -92,5 +92,5 @@ func (e Evidence) withUnsure(counts []placement.Count) []placement.Count {
 // What [placement.Lost] and [Unknown] mean, in every view, as words that can follow a colon.
 const (
 	LostText    = "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again"
-	UnknownText = "no relay that answers has a part of it, or only one does; others that may hold it are away, gave this machine no answer in time, or have damaged copies"
+	UnknownText = "no relay that answers has a part of it, or only one does; others that may hold it gave this machine no answer in time, or have damaged copies"
 )

@@ -15,10 +15,6 @@ func TestANetworkWithNoRelayLeftStaysUnhealthyOnceItsDeliveriesAreLost(t *testin
 		c.Send("film", 1000, "--to bob")
 		c.Shut(c.Relays()...)
 		time.Sleep(30 * time.Minute)
-		ct.Fails(c, c.Try("operator network status --dir $net"), 75, "no relay is up")
-		for _, gone := range []string{"volunteer-0", "volunteer-1", "volunteer-2"} {
-			c.Do("operator network withdraw --dir $net --undrained", gone)
-		}
 		c.Await("the delivery counts as lost", time.Hour, func() bool {
 			return strings.Contains(c.Try("operator network status --dir $net").Stdout, "\nLost ")
 		})

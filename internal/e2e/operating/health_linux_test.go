@@ -92,10 +92,8 @@ func TestADeliveryOnWhichNoKeeperReportsIsUnknown(t *testing.T) {
 	await("/metrics", "baton_roster_unknown_deliveries 1")
 
 	ct.Must(c.AddRelays(t.Context(), 2))(t)
-	awaitVerdicts(t, c, 0, verdicts{RecordsUp: 5, Unknown: 1})
-	restore := ct.RestartWithoutLots(t, c, holders...)
 	awaitVerdicts(t, c, 0, verdicts{RecordsUp: 5, Lost: 1})
-	restore()
+	ct.Check(t, holders[0].Restart(t.Context()))
 	awaitVerdicts(t, c, 0, verdicts{RecordsUp: 5})
 }
 

@@ -17,7 +17,6 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 	for _, relay := range c.Relays() {
 		ct.Check(t, relay.Kill())
 	}
-	ct.RestartWithoutLots(t, c, c.Relays()...)
 	ct.Eventually(t, time.Minute, func() error {
 		held, _ := c.User("bob").Custody(t.Context(), id)
 		return ct.Want("lots with a holder", held.Lots > 0 && len(held.Holders) == 0, true)

@@ -79,12 +79,10 @@ func TestAReceiveOfLostDataWaitsThreeDaysForARelayThatMayReturn(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3, TimeScale: timeScale}, func(c console.Console) {
 		id := c.Send("film", 1e6, "--to bob")
 		time.Sleep(2 * time.Second)
-		loseEveryLot(c, id, c.Relays())
-		away := ct.Must(c.AddRelays(c.Context(), 1))(c)[0]
-		c.Kill(away)
-		c.Await("the roster drops it", time.Minute, func() bool { return !strings.Contains(c.Do("operator network status --dir $net --json"), away.ID) })
+		c.Kill(ct.Must(c.AddRelays(c.Context(), 1))(c)...)
+		loseEveryLot(c, id, c.Relays()[:3])
 		receive, words := c.Start("bob receive --out ./in", id), c.Custody("alice", id)
-		console.Equal(c, "what the sender is told", words.Verdict, "unknown")
+		console.Equal(c, "what the sender is told", words.Verdict, "lost")
 		c.Await("the recipient is told the same", 40*time.Second, func() bool { return strings.Contains(receive.Stderr(), words.Text) })
 		run := c.Finish(receive, 200*time.Second)
 		ct.Fails(c, run, 75)

@@ -16,7 +16,6 @@ type troubles struct {
 	Endangered, Lost     int
 	EndangeredDeliveries int `json:"endangered_deliveries"`
 	LostDeliveries       int `json:"lost_deliveries"`
-	UnknownDeliveries    int `json:"unknown_deliveries"`
 }
 
 // awaitTruth waits until custody gives the verdict, and the operator sees what test wants.
@@ -49,7 +48,7 @@ func TestWhatCanBeReachedIsCopiedDuringAWideOutage(t *testing.T) {
 		for _, n := range away {
 			ct.Check(t, n.Pause())
 		}
-		o.awaitTruth("unknown", func(seen troubles) bool { return seen.UnknownDeliveries == 1 && seen.LostDeliveries+seen.Lost == 0 })
+		o.awaitTruth("lost", func(seen troubles) bool { return seen.LostDeliveries == 1 && seen.Lost > 0 })
 		fresh := ct.Must(o.AddRelays(t.Context(), 2))(t)
 		ct.Eventually(t, outageLimit, func() error {
 			for _, n := range stayed {
@@ -70,7 +69,7 @@ func TestWhatCanBeReachedIsCopiedDuringAWideOutage(t *testing.T) {
 	})
 }
 
-// For a while every holder and keeper is gone, and no relay has ever heard of the delivery.
+// In the end every holder and keeper is gone, and no relay has ever heard of the delivery.
 func TestStatusFollowsADeliveryToItsLoss(t *testing.T) {
 	ct.Quick(t)
 	t.Parallel()
@@ -84,13 +83,8 @@ func TestStatusFollowsADeliveryToItsLoss(t *testing.T) {
 		o.awaitTruth("endangered", func(seen troubles) bool { return seen == troubles{Endangered: len(o.sound), EndangeredDeliveries: 1} })
 		o.kill(first[2])
 		ct.Must(o.AddRelays(t.Context(), 3))(t)
-		o.awaitTruth("unknown", func(seen troubles) bool { return seen == troubles{UnknownDeliveries: 1} })
-		for _, gone := range []string{"volunteer-0", "volunteer-1"} {
-			ct.Check(t, o.Operator().Run(t.Context(), "network", "withdraw", "--dir", o.Dir, gone, "--undrained").Err())
-		}
-		restore := ct.RestartWithoutLots(t, o.Cluster, first[2])
 		o.awaitTruth("lost", func(seen troubles) bool { return seen == troubles{Lost: len(o.sound), LostDeliveries: 1} })
-		restore()
+		ct.Check(t, first[2].Restart(t.Context()))
 		o.awaitTruth("safe", untroubled)
 	})
 }

@@ -40,8 +40,6 @@ func TestEveryPartyIsToldWhenADeliveryIsEndangeredOrLost(t *testing.T) {
 		ct.Check(t, errors.Join(relays[0].Kill(), relays[1].Kill()))
 		await("endangered")
 		ct.Check(t, relays[2].Kill())
-		await("unknown")
-		ct.RestartWithoutLots(t, c, relays...)
 		await("lost")
 	})
 }

@@ -63,7 +63,5 @@ func TestAHookIsToldOfADeliveryInDanger(t *testing.T) {
 	ct.Check(t, errors.Join(relays[0].Kill(), relays[1].Kill()))
 	await("handed_off endangered")
 	ct.Check(t, relays[2].Kill())
-	await("handed_off endangered unknown")
-	ct.RestartWithoutLots(t, s.Cluster, relays...)
-	await("handed_off endangered unknown lost")
+	await("handed_off endangered lost")
 }

@@ -52,23 +52,20 @@ func TestAHookIsToldOfEachChangeOfTheVerdict(t *testing.T) {
 		t.Helper()
 		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the end of "+told(), strings.HasSuffix(told(), want), true) })
 	}
-	killRelays := func() {
+	eachRelay := func(do func(*cluster.Node) error) {
 		for _, relay := range c.Relays() {
-			ct.Check(t, relay.Kill())
+			ct.Check(t, do(relay))
 		}
 	}
 	awaitLast("handed_off")
-	killRelays()
-	awaitLast("unknown")
-	restore := ct.RestartWithoutLots(t, c, c.Relays()...)
+	eachRelay((*cluster.Node).Kill)
 	awaitLast("lost")
 
 	// The next run knows what the last one has told.
 	waiting.Kill()
-	restore()
+	eachRelay(func(relay *cluster.Node) error { return relay.Restart(ctx) })
 	waiting = wait()
 	awaitLast("safe")
-	killRelays()
-	ct.RestartWithoutLots(t, c, c.Relays()...)
+	eachRelay((*cluster.Node).Kill)
 	awaitLast("lost")
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -245,32 +244,5 @@ func TestALongListOnASlowLineGetsEveryVerdict(t *testing.T) {
 		list := ct.Must(cluster.Lines[baton.Status](listing))(c)
 		console.Equal(c, "the number that are safe", len(slices.DeleteFunc(list, func(s baton.Status) bool { return s.Custody != "safe" })), deliveries)
 		console.Equal(c, "whether the list outlasted a query's time, at "+listing.Wall.String(), listing.Wall > 15*time.Second, true)
-	})
-}
-
-func TestHoldersThatTheRosterHasDroppedAreNoLoss(t *testing.T) {
-	ct.Quick(t)
-	console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
-		id := c.Send("film", 1e5, "--to bob --copies 1")
-		holder := ct.Must(c.AddRelays(c.Context(), 1))(c) // the roll call does not name it
-		c.Do("operator relay drain --dir $relay-0 --timeout 60s")
-		c.Await("the drained relay has gone", 10*time.Minute, func() bool {
-			return !strings.Contains(c.Do("operator network status --dir $net --json"), c.Relays()[0].ID)
-		})
-		allSay := func(verdict baton.Verdict, lost, unknown int) {
-			c.Helper()
-			time.Sleep(10 * time.Minute)
-			console.Equal(c, "the verdict of custody", c.Custody("alice", id).Verdict, verdict)
-			console.Equal(c, "the verdict of status", c.Status("bob", id).Custody, verdict)
-			console.Equal(c, "the number of lost deliveries", c.Network().Lost, lost)
-			console.Equal(c, "the number of unknown deliveries", c.Network().Unknown, unknown)
-		}
-		c.Kill(holder...)
-		ct.Must(c.AddRelays(c.Context(), 1))(c)
-		allSay("unknown", 0, 1)
-		c.Omits(c.Do("operator network status --dir $net --json"), holder[0].ID)
-		ct.Fails(c, c.Try("bob receive --out ./in --timeout 1m", id), 75, "custody is unknown")
-		c.Do("operator network withdraw --dir $net volunteer-1 --undrained")
-		allSay("lost", 1, 0)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/printable"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -162,8 +163,8 @@ func (m *Machine) whereElse(l *lot, row int) string {
 	return l.account(row)
 }
 
-// verdict returns the words of `status` for a row that no relay on the roster can give while others are away, or "".
-// Silent relays on the roster get no verdict, since the cause may be on this side, as with a proxy.
+// verdict returns the words of `status` for a row that no relay on the roster can give, or "". Silent relays get
+// no verdict, since the cause may be on this side, as with a proxy.
 func (m *Machine) verdict(l *lot, row int) string {
 	given := func(l *lot) bool {
 		return l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row) || m.works(l, row)
@@ -171,7 +172,7 @@ func (m *Machine) verdict(l *lot, row int) string {
 	if s := &m.search; !s.unheard || len(s.silent) > 0 || given(l) || len(slices.DeleteFunc(slices.Clone(l.stripe.lots), given)) <= m.g.Parity {
 		return ""
 	}
-	return fmt.Sprintf("the delivery's custody is %s: %s; ", custody.Unknown, custody.UnknownText)
+	return fmt.Sprintf("the delivery is %s: %s; ", placement.Lost, custody.LostText)
 }
 
 // awaited names some of the relays that were not heard.

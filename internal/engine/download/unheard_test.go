@@ -46,5 +46,5 @@ func TestAWaitForAnUnheardRelayEndsWithTheOvertime(t *testing.T) {
 		t.Fatalf("got %v", end.err)
 	}
 	mustSay(t, end.err.Error(), "gave up after 1h")
-	mustSay(t, r.waiting, custody.UnknownText)
+	mustSay(t, r.waiting, custody.LostText)
 }

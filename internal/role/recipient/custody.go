@@ -66,24 +66,7 @@ func takeCensus(ctx context.Context, opts Options, window *holder.Window, take f
 	} else {
 		report = take(c)
 	}
-	report = report.Told(func() bool { return !s.released() && s.noneAbsent(ctx, c.Roster) })
 	return CustodyReport{report, s.released(), s.record.Certificate != nil}, context.Cause(ctx)
-}
-
-// absenceTime plus six round trips is how long a silent record node may hold up a verdict.
-const absenceTime = 2 * time.Second
-
-// noneAbsent reports whether judged has every relay that may hold lots. It reads the roster again, since a relay that
-// has returned meanwhile is no longer called absent.
-func (s *session) noneAbsent(ctx context.Context, judged *roster.Roster) bool {
-	brief, cancel := context.WithTimeout(ctx, absenceTime+6*(s.RoundTrip+s.queueTime()))
-	defer cancel()
-	if !s.finder.absent(brief, s.record).None() {
-		return false
-	}
-	s.finder.refreshRoster()
-	now, err := s.finder.roster.wait(ctx)
-	return err == nil && census.Covers(judged, now)
 }
 
 // releasedSince reads the record again, and reports whether the delivery is released by now.

@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,13 +18,16 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
-	"baton/internal/remote/census"
+	"baton/internal/engine/tuning"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/lookup"
 )
 
 // keeperTimeout is short because the roll call and the roster can stand in for silent keepers.
 const keeperTimeout = 5 * time.Second
+
+// dateSlack is how long before the handoff's date a holder may have left: its receipt is older than that date.
+const dateSlack = tuning.ReceiptLife
 
 var errReleased = fault.NotFound.Errorf("the delivery has ended, and the relays have deleted it")
 
@@ -134,14 +138,13 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach != download.Signers {
 		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
 	}
-	var released bool
-	var silent []network.Peer
-	var absent census.Absent
+	var released, allKnown bool
+	var silent, away []network.Peer
 	if reach == download.Everyone {
 		asking.Go(func() {
 			rec := f.latestRecord(ctx)
 			released = len(rec.Release) > 0
-			absent = f.absent(ctx, rec)
+			away, allKnown = f.awaySince(ctx, rec.HandedOff)
 		})
 		ask(&allErr, func() (holders lookup.Holders, err error) {
 			holders, silent, err = f.lookup.Canvass(ctx, relays)
@@ -155,7 +158,7 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
-	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent) > 0 || !absent.None(), Silent: silent, Away: absent.Relays}
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent)+len(away) > 0 || !allKnown, Silent: silent, Away: away}
 }
 
 // complain tells the keepers that a holder refuses this download. It may run beside a search.
@@ -176,13 +179,15 @@ func (f *finder) latestRecord(ctx context.Context) *record.Record {
 	return f.session.record
 }
 
-// absent asks the record nodes which relays may have left with lots of rec.
-func (f *finder) absent(ctx context.Context, rec *record.Record) census.Absent {
-	absences, ok := follow.AskAbsencesWithin(ctx, f.session.Home.Network, f.session.Client, rec.Holders)
-	if !ok {
-		return census.Absent{}
+// awaySince returns relays that have left the roster since a time and may return, the latest first, and whether those are all.
+func (f *finder) awaySince(ctx context.Context, since time.Time) (away []network.Peer, all bool) {
+	absences, ok := follow.AskAbsences(ctx, f.session.Home.Network, f.session.Client)
+	for _, left := range slices.Backward(absences.Latest) {
+		if left.At >= since.Add(-dateSlack).UnixMilli() {
+			away = append(away, network.Peer{ID: left.Relay, Addr: left.Addr})
+		}
 	}
-	return census.AbsentSince(absences, rec.HandedOff)
+	return away, ok && absences.Since <= since.UnixMilli()
 }
 
 func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {

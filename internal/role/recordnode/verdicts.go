@@ -103,9 +103,6 @@ func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Windo
 		report = report.Plus(j.sampleBorrowed(ctx, rec, window))
 		report.Health.Lost = lostLots
 	}
-	report = report.Told(func() bool {
-		return census.AbsentSince(j.registry.Absences(rec.Holders), rec.HandedOff).None() && census.Covers(c.Roster, j.registry.Roster())
-	})
 	if ctx.Err() == nil && j.live.has(id) {
 		j.note(id, report, c.Checked)
 	}

@@ -38,19 +38,14 @@ func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed 
 	if err := s.config.Members.Insider(from); err != nil {
 		return wire.Absences{}, err
 	}
-	return s.Absences(roster.Filter{Regions: allowed.Regions, Volunteers: allowed.Volunteers}), nil
-}
-
-// Absences returns the allowed relays that have most recently left the view, and may come back.
-func (s *Service) Absences(allowed roster.Filter) wire.Absences {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	away := s.departures
 	away.Latest = slices.DeleteFunc(slices.Clone(away.Latest), func(left wire.Absence) bool {
-		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial) || !left.Within(allowed)
+		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial) || !left.Within(roster.Filter{Regions: allowed.Regions, Volunteers: allowed.Volunteers})
 	})
 	away.Cut(wire.MaxAbsences)
-	return away
+	return away, nil
 }
 
 // drainedRelays serves [wire.DrainedRelays].

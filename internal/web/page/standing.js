@@ -13,7 +13,7 @@ const meanings = {
   short: "Some copies are missing or in doubt, and the relays make new ones. It is received from the others.",
   endangered: "It can be received now, but parts would not outlast the loss of another relay.",
   lost: "Parts of it can't be read. Unless their relays return, it must be sent again.",
-  unknown: "Relays that may hold it are away, or did not answer in time. This page keeps trying.",
+  unknown: "The relays could not be asked in time. This page keeps trying.",
 };
 
 function safety(d, verdict, upload) {
