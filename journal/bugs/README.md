@@ -146,7 +146,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [One fast clock made a later offline removal of a gateway do nothing](fast-clock-keeps-a-removed-gateway.md) | mended | none |
 | new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
 | new | [One liar and one slow node failed a send by upload link](liar-failed-a-send-by-link.md) | mended | a lookup that is refused for another cause, while the link is usable, fails half a minute later |
-| new | [One sender's whole lots shut other senders out of a relay with a slow disk](whole-lots-shut-out-other-senders.md) | mended | one invite may fill 2,688 lots at once on a relay, where it could fill 3,584 |
+| new | [One sender's whole lots shut other senders out of a relay with a slow disk](whole-lots-shut-out-other-senders.md) | mended | one invite may fill 3,136 lots at once on a relay, where it could fill 3,584 |
 | new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
 | new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
 | new | [Removing a deputy could expire a delivery at once](removal-guessed-the-time.md) | mended | such a removal waits until the record nodes tell the time |

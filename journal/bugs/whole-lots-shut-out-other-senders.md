@@ -3,7 +3,7 @@
 - Scripts: none
 - Tests: TestManySendersWholeLotsLeaveSlotsForANewcomer, TestOneSendersWholeLotsLeaveSlotsForAnother, TestOneSendersTinyDeliveriesLeaveRoomForOthers
 - State: mended
-- Cost: one invite may fill 2,688 lots at once on a relay, where it could fill 3,584
+- Cost: one invite may fill 3,136 lots at once on a relay, where it could fill 3,584
 
 Found by a model that ran the long tests on an overloaded machine. `TestOneSendersTinyDeliveriesLeaveRoomForOthers` failed once with "the relay is busy". It passed on a rerun, and the failure was first put down to the load.
 
@@ -13,6 +13,6 @@ Found by a model that ran the long tests on an overloaded machine. `TestOneSende
 
 **A first fix fell short.** It kept the last 64th of the slots and rows from any single invite, so a second invite took that, and a third was refused.
 
-**Fix.** Slots and rows now follow [the rule of the relay's other tables](../relay-shares.md): three quarters go to anyone, and the last quarter only to invites that have at most 28 lots and 896 rows. Eviction still evens out the rest. It takes 33 invites to fill a relay that syncs nothing, as it does for those tables. The test with 21 senders failed at the third without this, for slots and for rows. No run with real processes was made.
+**Fix.** Slots and rows now follow [the rule of the relay's other tables](../relay-shares.md), with a smaller reserve: the last eighth goes only to invites that have at most 14 lots and 448 rows. I first kept a quarter, which left a lone sender too few, and broke `TestASquatterKeepsOutNeitherRepairNorOtherSenders`. Eviction still evens out the rest. It takes 33 invites to fill a relay that syncs nothing, as it does for those tables. The test with 21 senders failed at the third without this, for slots and for rows. No run with real processes was made.
 
 **Not chosen.** Lending a newcomer one of repair's slots would break the rule that all queued repairs fit.

@@ -52,9 +52,12 @@ func (p *Pool) Room(a Account) int64 {
 	return max(0, p.size-p.size/4-p.used, min(small, p.size-p.used))
 }
 
-func fits(size, used, held, cost int64) bool {
-	small := held == 0 || held+cost <= size/4/smallShares
-	return used+cost <= size-size/4 || small && used+cost <= size
+func fits(size, used, held, cost int64) bool { return fitsBeside(size/4, size, used, held, cost) }
+
+// fitsBeside is a [Pool]'s rule, with so much of size kept for the accounts that hold next to nothing.
+func fitsBeside(kept, size, used, held, cost int64) bool {
+	small := held == 0 || held+cost <= kept/smallShares
+	return used+cost <= size-kept || small && used+cost <= size
 }
 
 // Add charges cost to a, whether or not it fits. A negative cost gives back.

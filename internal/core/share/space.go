@@ -21,6 +21,9 @@ const (
 // Admission leaves more than that over the whole network.
 const repairSpacePart = 20
 
+// newcomersPart is the part of the senders' slots and rows that is kept for invites which have few.
+const newcomersPart = 8
+
 // The reasons to refuse.
 var (
 	ErrFull = errors.New("no space")
@@ -141,8 +144,9 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 
 // mayFill reports whether in may have one more unsigned lot, of so many rows.
 func (s *Space) mayFill(in *invite, rows int) bool {
-	return fits(forUsers(MaxFillingLots), int64(s.filling), int64(in.filling), 1) &&
-		fits(forUsers(MaxFillingRows), int64(s.rows), int64(in.rows), int64(rows))
+	allLots, allRows := forUsers(MaxFillingLots), forUsers(MaxFillingRows)
+	return fitsBeside(allLots/newcomersPart, allLots, int64(s.filling), int64(in.filling), 1) &&
+		fitsBeside(allRows/newcomersPart, allRows, int64(s.rows), int64(in.rows), int64(rows))
 }
 
 // makeWay evicts a lot of the invite that has most, if that invite then still has at least load. So two invites
