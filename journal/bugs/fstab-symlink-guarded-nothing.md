@@ -1,6 +1,6 @@
 # A mount point that `/etc/fstab` named through a symlink guarded nothing
 - Rows: new
-- Scripts: fstab-path-with-a-symlink-guards-nothing
+- Scripts: fstab-path-with-a-symlink-guards-nothing, hung-share-in-fstab-hangs-every-send
 - Tests: TestTheTableMayNameAMountPointThroughSymlinks
 - State: mended
 - Cost: none
@@ -10,3 +10,5 @@ A model found it by reading the guard. With the drive unmounted, a first send de
 **Cause.** The table's paths were only cleaned, and then compared with resolved ones.
 
 **Fix.** They are resolved too. Resolving each whole path would have examined every share in the table, and one that hangs would have hung every send. So only the parent is resolved, unless the last name is a symlink.
+
+That was not enough. A model listed a mount point inside a hung share, and every send hung. A row now gets a second, and is otherwise taken as written (`TestAPathThatHangsIsAskedOnlyOnceUntilItAnswers`).

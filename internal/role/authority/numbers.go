@@ -8,7 +8,6 @@ package authority
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +20,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
 
@@ -114,7 +114,8 @@ func (a *Authority) numberingOfKey(ctx context.Context, records *quorum.Client, 
 // idleMarkPath returns the note that a mark stands for no invite. A mark that failed may have reached some nodes, and
 // would waste the key's places. Only the folder that made the note believes it.
 func (a *Authority) idleMarkPath(mark network.Serial) string {
-	return filepath.Join(a.Dir, invitesDir, hex.EncodeToString(mark[:])+".idle")
+	name := digest.Sum("idle mark", fmt.Append(mark[:], disk.OriginOf(a.Dir)))
+	return filepath.Join(a.Dir, invitesDir, name.String()+".idle")
 }
 
 // afterGiven is like [Authority.afterMarks], and also counts the seats that are taken or closed, since earlier releases set no marks.

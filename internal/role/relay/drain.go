@@ -155,6 +155,7 @@ func (r *relay) resumeDrain() {
 
 // CancelDrain deletes the order to drain, with effect from the relay's next start. It reports whether there was one.
 func CancelDrain(node *nodedir.Node) (bool, error) {
+	forgetDrained(node)
 	err := os.Remove(filepath.Join(node.Dir, drainFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

@@ -38,6 +38,13 @@ func forgetDrained(node *nodedir.Node) {
 func LastDrain(node *nodedir.Node) (end DrainEnd, ended bool) {
 	data, err := disk.ReadFile(filepath.Join(node.Dir, drainedFile))
 	_, running := nodedir.Running(node.Dir)
-	ended = err == nil && !running && toldToDrain(node) && json.Unmarshal(data, &end) == nil
+	ended = err == nil && !running && followsOrder(node) && json.Unmarshal(data, &end) == nil
 	return end, ended
+}
+
+// followsOrder reports whether the note is of the present order to drain. Earlier releases leave it at a cancel.
+func followsOrder(node *nodedir.Node) bool {
+	order, orderErr := os.Stat(filepath.Join(node.Dir, drainFile))
+	note, noteErr := os.Stat(filepath.Join(node.Dir, drainedFile))
+	return orderErr == nil && noteErr == nil && !note.ModTime().Before(order.ModTime())
 }

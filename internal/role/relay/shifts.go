@@ -154,7 +154,7 @@ func (s *shifts) resting() (allowance.Status, bool) {
 func (s *shifts) whyAway() string {
 	if allowanceStatus, resting := s.resting(); resting {
 		return s.explain(allowanceStatus)
-	} else if err := s.checkStore(); err != nil {
+	} else if err := s.Node.AskStore(s.checkStore); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -208,7 +208,7 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 		status.DrainLeft, status.PortNeeded = status.Lots+status.Damaged, s.last.PortNeeded // it can't ask who else has them
 	}
 	status.Trouble = s.folderTrouble()
-	if err := s.checkStore(); err != nil {
+	if err := s.Node.AskStore(s.checkStore); err != nil {
 		status.Trouble = err.Error()
 	}
 	s.addTraffic(&status)

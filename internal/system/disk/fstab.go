@@ -1,10 +1,12 @@
 package disk
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Awaited returns a function that reports whether a real path is an empty folder on which /etc/fstab has a drive that
@@ -36,9 +38,15 @@ func mountPoints(table string) map[string]bool {
 	return listed
 }
 
-// realMountPoint follows the symlinks in a path, as mount(8) does. It asks nothing of a drive that the path names
-// directly, since that may be a share that hangs.
+// realMountPoint follows the symlinks in a path, as mount(8) does, unless they lead through a share that hangs.
 func realMountPoint(path string) string {
+	const patience = time.Second
+	resolved, _ := AskWithin(path, patience, func() string { return followLinks(path) })
+	return cmp.Or(resolved, path)
+}
+
+// followLinks asks nothing of a drive that the path names directly.
+func followLinks(path string) string {
 	folder, name := filepath.Split(path)
 	if _, err := os.Readlink(path); err == nil {
 		folder, name = path, ""
