@@ -8,7 +8,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | mended in every simulation that showed it; the hardest has little margin | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
+| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the simulations lose nothing, but they give repair more of a crowded line than real relays do | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: in a rush one modelled relay still closes 66 connections that are in use, where ten closed 6,648. The real run was repeated only at low rates | on a small network, sends beyond 128 to 256 wait in line, and only half as many begin within 30 s. A killed send keeps its place for 15 minutes |

@@ -1,8 +1,8 @@
 # A full network lost deliveries if churn stayed doubled for two days
 - Rows: A16
-- Scripts: none; it shows only in the simulator
+- Scripts: crowd-leaves-repair-a-third (open)
 - Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines, TestRepairAndUsersEachKeepTheirPart, TestCrowdsDuringDoubledChurnLoseNothing
-- State: mended in every simulation that showed it; the hardest has little margin
+- State: partly: the simulations lose nothing, but they give repair more of a crowded line than real relays do
 - Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths
 
 Listed by a model that read the journal, as a risk. Run for three days, it was a loss.
@@ -73,3 +73,6 @@ Seed 2 lost three deliveries before, and now none; 38 lots lose their last copy,
 On seed 1 chance takes a third of the fast relays away, and one stripe lacks four lots, of the six that it can spare. The simulator always gives repair its whole part. A real holder does so only if many relays are copying from it: beside 20 recipients, one connection gets about a quarter of the line, and five get over half.
 
 Any relay on the roster can ask for bytes as repair. One that spends that bandwidth can now take 80% of a holder's uplink from a crowd, where it got 5%. Downloads beside repair were not timed.
+
+**Real lines give less.** A model that tested the fix put two holders behind lines of 20 Mbit/s, with ten recipients and twelve copying relays. Repair got 21 to 27%, where it had got 3%. At such shares the table above still loses deliveries, so the simulator's result shows no fix.
+The recipients fill the line's queue, and the rule that spares a volunteer's ping then cuts repair to a third of what the relay moves (`governor.step`). Without that rule repair got 58%. The thing to try is a higher floor while the relay's own traffic fills its declared uplink, measured against that ping.
