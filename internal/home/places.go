@@ -8,9 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/digest"
@@ -133,23 +131,6 @@ func (p Places) Folders() (folders []string) {
 		folders = append(folders, string(noted.Folder))
 	}
 	return folders
-}
-
-// A Period is the time from the first run that used a folder to the end of the work there.
-type Period struct{ Began, Ended time.Time }
-
-// Periods returns those of some of the [Places.Arrivals], in the order of their ends. It goes by the notes' own times.
-func (p Places) Periods(which func(folder string) bool) (periods []Period) {
-	arrivals, _ := p.Arrivals().all() // a note that can't be read shows nothing
-	for _, noted := range arrivals {
-		ended, endErr := os.Stat(noted.note)
-		began, err := os.Stat(filepath.Join(p.dir, placePrefix+strings.TrimPrefix(filepath.Base(noted.note), arrivalPrefix)))
-		if endErr == nil && err == nil && which(string(noted.Folder)) {
-			periods = append(periods, Period{began.ModTime(), ended.ModTime()})
-		}
-	}
-	slices.SortFunc(periods, func(a, b Period) int { return a.Ended.Compare(b.Ended) })
-	return periods
 }
 
 // CheckMounted refuses a folder under a mount point at which an earlier run had a drive, while no drive is mounted

@@ -22,8 +22,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | mended | downloads through it can spend two days' share of its month at once, and it then takes no lots for up to two days |
 | new | [Keepers ordered needless repairs after a relay had lost the same lots twice](orders-go-on-after-an-old-disk.md) | mended | none |
 | none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | mended | five more syncs for each update, and an empty hidden file in its folder meanwhile |
+| none; caused by the fix in d5eddf55 | [The times of old notes vouched for a tagged file](old-notes-vouched-for-a-tagged-file.md) | mended, by undoing that proof | a part that 9f0f77b took, or an edited file's neighbour, again needs `--replace` once the relays no longer give its version |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
-| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if neither relays nor change times can prove it | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
+| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if the relays no longer give its version | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
 | A3 | [Relays whose hours ended together rested with a delivery's only copies](rest-with-the-only-copies.md) | mended | relays that work all day get more of the lots. A relay with hours may rest earlier. Admission computes up to 24 limits for each roster, and refuses more networks |
 | A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call |

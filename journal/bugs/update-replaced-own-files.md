@@ -1,8 +1,8 @@
 # An update replaced the user's own files
 - Rows: A1 of the list at 9f0f77b
 - Scripts: the eight that end in `replaces-own-file`, update-overwrites-another-senders-folder, edit-during-an-update-is-destroyed, rerun-deletes-an-edited-cut-file, untouched-old-part-is-refused, revoked-old-folder-is-refused, single-file-is-listed-as-a-dot, refusal-advises-a-check-that-cannot-work, old-part-of-a-cancelled-version-is-refused, old-part-of-a-correction-is-refused
-- Tests: TestAnUpdateDestroysNoBytesOfTheUsersUnlessTheyAreNamed, TestAnUpdateJudgesAFolderByItsFiles, TestEitherKindOfNoteLetsAnUntouchedFolderUpdate, TestReleasedVersionsGoOn, TestAFolderWithoutSumsUpdatesAfterARevocationFromItsVersion, TestAPartWithoutSumsOfACancelledVersionIsProvedByItsChangeTimes, TestAPartOfACorrectionThatHasOnlyMarksIsProvedWithTheRelaysHelp
-- State: mended; a part that 9f0f77b took needs `--replace` if neither relays nor change times can prove it
+- Tests: TestAnUpdateDestroysNoBytesOfTheUsersUnlessTheyAreNamed, TestAnUpdateJudgesAFolderByItsFiles, TestEitherKindOfNoteLetsAnUntouchedFolderUpdate, TestReleasedVersionsGoOn, TestAFolderWithoutSumsUpdatesAfterARevocationFromItsVersion, TestAPartOfACorrectionThatHasOnlyMarksIsProvedWithTheRelaysHelp
+- State: mended; a part that 9f0f77b took needs `--replace` if the relays no longer give its version
 - Cost: each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first
 
 Found by a model that tested updates. `--overwrite` replaced a grade of the user's, or all of another sender's folder, and signed. It took only a renamed or copied folder, a part taken first, a second drive, another home, a read error in the home, or 33 missed versions.
@@ -21,7 +21,7 @@ A second model then tested the fix, and found these:
 - A file that was saved between its proof and its rename was lost. [The plan](update-stopped-halfway.md) checks each file again as it moves it (TestAnUpdateIsTakenBackIfTheUserSavesAFileDuringIt).
 - The allowance for 9f0f77b's half-done updates also applied to this program's, covered cut files, and stored the user's bytes as the sender's. It now needs a merge without a plan, and stores nothing.
 - A part that 9f0f77b had received was refused, since its edge pieces reach into files that are not there. Those pieces are now fetched (TestAPartThatHasOnlyMarksIsProvedWithTheRelaysHelp). A patch's pieces are put together from its own and its lender's.
-- The relays can't help after a cancel or a revocation. Trusting the modification time was rejected: a tagger writes at a file's edge, and keeps its time. But 9f0f77b wrote one note before each receive and one after it. A file that was born and last changed between the two is the one that it verified. That needs trusted change times, and the same destination. Otherwise the home has nothing that depends on the edge's bytes alone, so the file is refused. copied-old-part-of-a-cancelled-version-is-refused shows that, as an expected failure.
+- The relays can't help after a cancel or a revocation. Trusting the modification time was rejected: a tagger writes at a file's edge, and keeps its time. A proof by change times was built, [lost a user's file](old-notes-vouched-for-a-tagged-file.md), and was taken out. The home has nothing that depends on the edge's bytes alone, so the file is refused. old-part-of-a-cancelled-version-is-refused and copied-old-part-of-a-cancelled-version-is-refused show that, as expected failures.
 - A package of one file was listed as ".", and the hint named a version that the user never had (TestARefusalNamesTheVersionThatTheUserSignedFor).
 
 A user who is revoked from the earlier version gets no key, and the marks are keyed, so even a whole, untouched folder was refused. We had thought that no proof was left. But 9f0f77b also kept the lock for proofs with files, which comes from the plain bytes of the whole package. If the folder gives that lock, every file is proved. Its hints for single lots are too short to prove the rest of an edited folder.

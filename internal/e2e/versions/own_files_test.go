@@ -62,7 +62,6 @@ func TestEitherKindOfNoteLetsAnUntouchedFolderUpdate(t *testing.T) {
 				notes := ct.Must(filepath.Glob(filepath.Join(s.bob.Home, "work", "received", "*", lost+"*")))(s)
 				equal(s, "notes of that kind", len(notes), 1)
 				ct.Check(s, os.Remove(notes[0]))
-				s.forgetTimes(s.bob)
 				s.correct()
 				s.render(frame(19))
 				v2 := s.send("--replaces", v1.id)
@@ -125,15 +124,7 @@ func TestAFolderCanGoBackAVersionAndForwardAgain(t *testing.T) {
 	})
 }
 
-// forgetTimes keeps a user's files from being proved by when they arrived.
-func (s *studio) forgetTimes(user *cluster.User) {
-	for _, note := range ct.Must(filepath.Glob(filepath.Join(user.Home, "work", "received", "*", "arrived.*")))(s) {
-		ct.Check(s, os.Chtimes(note, time.Unix(1, 0), time.Unix(1, 0)))
-	}
-}
-
 func (s *studio) forgetSums(user *cluster.User) {
-	s.forgetTimes(user)
 	for _, note := range ct.Must(filepath.Glob(filepath.Join(user.Home, "work", "received", "*", "sums*")))(s) {
 		ct.Check(s, os.Remove(note))
 	}
@@ -330,5 +321,24 @@ func TestAPartOfACorrectionThatHasOnlyMarksIsProvedWithTheRelaysHelp(t *testing.
 			s.render(frame(i))
 		}
 		s.run(s.bob, append([]string{"receive", s.send("--replaces", v2.id).id, "--out", out, "--overwrite"}, part...))
+	})
+}
+
+// The first note of a receive stays after a kill, so a file that was written between the two may be anybody's.
+func TestTheTimesOfTheHomesNotesProveNoFile(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.run(s.bob, []string{"receive", v1.id, "--out", out})
+		painted := filepath.Join(out, "reel", frame(6))
+		sent := ct.Must(os.Stat(painted))(s).ModTime()
+		s.write(painted, string(make([]byte, frameBytes)))
+		ended := ct.Must(os.Stat(painted))(s).ModTime().Add(time.Hour)
+		ct.Check(s, os.Chtimes(painted, sent, sent))
+		notes := ct.Must(filepath.Glob(filepath.Join(s.bob.Home, "work", "received", "*", "arrived.*")))(s)
+		equal(s, "notes of arrivals", len(notes), 1)
+		ct.Check(s, os.Chtimes(notes[0], ended, ended))
+		s.forgetSums(s.bob)
+		s.render(frame(6))
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", s.send("--replaces", v1.id).id, "--out", out, "--overwrite"), 5, frame(6))
 	})
 }

@@ -3,30 +3,12 @@ package dest
 // Where no bytes tell what has become of a file, its change time may.
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	system "baton/internal/system/disk"
 )
-
-// HasTrueTimes reports whether every change to a file in dir moves its change time, which no program can set back.
-func HasTrueTimes(dir string) bool { return disk{}.timekeeping(dir) == trueTimes }
-
-// IsLocal reports whether dir is known to be on this computer, and so dates its files by this computer's clock.
-func IsLocal(dir string) bool { return disk{}.isLocal(dir) }
-
-// Lifetime returns when the file of entry i was made, and when it last changed. Both are zero if that is not known.
-func (v *View) Lifetime(i int) (made, changed time.Time) {
-	path := v.tree.Path(i)
-	info, err := os.Lstat(path)
-	origin := system.OriginOf(path)
-	if err != nil || !origin.Known() || !HasTrueTimes(path) {
-		return made, changed
-	}
-	return time.Unix(0, origin.Made), time.Unix(0, changeTime(info))
-}
 
 // A Sighting is the origin of a package's folder, and that of a cut file in it.
 type Sighting = [2]system.Origin

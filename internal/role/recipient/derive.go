@@ -7,7 +7,6 @@ package recipient
 import (
 	"context"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"baton/internal/core/digest"
@@ -17,7 +16,6 @@ import (
 	"baton/internal/core/merkle"
 	"baton/internal/engine/download"
 	"baton/internal/files/dest"
-	"baton/internal/home"
 	"baton/internal/system/buffer"
 	"baton/internal/system/progress"
 )
@@ -78,7 +76,6 @@ func (r *reception) deriveSumsOf(ctx context.Context, e *earlier, wanted []int, 
 	if err != nil {
 		return err
 	}
-	r.addSumsByTimes(ctx, e, files, slices.DeleteFunc(slices.Clone(wanted), func(i int) bool { return !looks[i].SameTime }), sums)
 	// An update by such a release may have been stopped, after it had replaced some neighbours. It has left the hashes
 	// of the cut files. It was about to replace the others, and this run may still do so unless a time singles one out
 	// as edited. That proves nothing, so their sums are not kept.
@@ -169,29 +166,6 @@ func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents,
 		sums = seen.join()
 	}
 	return sums, context.Cause(ctx)
-}
-
-// addSumsByTimes adds the sums of the files that a receive of e has made in the destination, if their change times show
-// that nothing has touched them since it verified them. That needs neither key nor relay.
-func (r *reception) addSumsByTimes(ctx context.Context, e *earlier, files *dest.View, wanted []int, sums filesum.ByEntry) {
-	if !dest.IsLocal(e.memo.Dir) { // a share dates the notes by another clock
-		return
-	}
-	layout, periods := e.Listing.Layout(), placesOf(r.Home, e.ID).Periods(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
-	untouched := func(i int) bool {
-		made, changed := files.Lifetime(i)
-		at := slices.IndexFunc(periods, func(p home.Period) bool { return !p.Ended.Before(made) })
-		return at >= 0 && !made.Before(periods[at].Began) && !changed.After(periods[at].Ended)
-	}
-	for _, i := range wanted {
-		if _, proved := sums[i]; proved || !untouched(i) {
-			continue
-		}
-		size := e.Listing.Entries[i].Size
-		if sum, _, err := hashFile(ctx, files, listing.Range{Off: layout[i] - size, Length: size}, e.record.Whole().PieceBytes); err == nil && untouched(i) {
-			sums[i] = sum
-		}
-	}
 }
 
 // sumsByLock returns the sums of all files if none has changed, and otherwise of none. It needs no key, since the lock
