@@ -127,6 +127,8 @@ type Recipient struct {
 	first     limit     // of its first naming
 	restated  time.Time // of its latest revocation
 	namedAt   int       // Seq of its latest naming
+	chosenAt  int       // see [Recipient.NamedAt]
+	heldFrom  int       // the lowest Seq of a revocation that holds: namedAt, unless that naming is overruled
 	advanced  bool      // it has signed some progress
 	served    bool      // it is complete, or a teammate who is not revoked is complete
 	signedFor bool      // it or any teammate is complete, revoked or not
@@ -135,10 +137,10 @@ type Recipient struct {
 // Added returns when the recipient was last named, by the sender's clock.
 func (r Recipient) Added() time.Time { return r.issued }
 
-// NamedAt returns the Seq of the recipient's latest naming.
-func (r Recipient) NamedAt() int { return r.namedAt }
+// NamedAt returns the Seq of the recipient's latest naming, or of the naming that it restates.
+func (r Recipient) NamedAt() int { return r.chosenAt }
 
-// LastRevoked returns the date of the recipient's latest revocation, which may restate that of RevokedWhen.
+// LastRevoked returns the date of the recipient's latest revocation, which may repeat that of RevokedWhen.
 func (r Recipient) LastRevoked() time.Time { return latest(r.RevokedWhen, r.restated) }
 
 // Pending reports whether the delivery waits for the recipient.
@@ -178,20 +180,21 @@ func (s *Set) foldOutline(items []*item) Record {
 		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, Holders: a.Holders, NextSeq: 1,
 		index: map[identity.ID]int{}, lastTerms: s.lastTerms(items),
 	}
+	restated := r.restatementsIn(items)
 	for _, it := range items {
 		if it.kind() != kindOffer && (isProposed(it.kind()) || it.kind() == kindCancel) && !r.tooLate(it) {
-			r.foldSender(it)
+			r.foldSender(it, restated)
 		}
 	}
 	r.foldOwners(items)
 	for _, it := range items {
-		r.foldLast(it)
+		r.foldLast(it, restated)
 	}
 	r.Widenings, r.Terms = slices.Clip(r.Widenings), slices.Clip(r.Terms) // records share them
 	return r
 }
 
-func (r *Record) foldSender(it *item) {
+func (r *Record) foldSender(it *item, restated restatements) {
 	r.NextSeq = max(r.NextSeq, it.seq+1)
 	r.fold(it)
 	if !it.wrapsKeys() {
@@ -206,9 +209,14 @@ func (r *Record) foldSender(it *item) {
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
 			first := cmp.Or(r.Recipients[at].first, limit{Claimed(b.Time), b.Lapse})
+			heldFrom := b.Seq
+			if restated.overrule(it, named.ID) {
+				heldFrom = r.Recipients[at].heldFrom
+			}
 			r.Recipients[at] = Recipient{
 				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse, LenderTicket: b.LenderTicket,
 				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), first: first, AddedBy: r.deputyBehind(it),
+				chosenAt: restated.chosenAt(it, named.ID), heldFrom: heldFrom,
 			}
 		}
 		if r.Admitted.Requested() != nil {
@@ -227,7 +235,7 @@ func (r *Record) foldSender(it *item) {
 	case statement.Amendment:
 		if b.Expires != nil || b.Keep != nil {
 			r.TermsBy = r.deputyBehind(it)
-			r.Amended = Amended{r.Amended.Expires || b.Expires != nil, r.Amended.Keep || b.Keep != nil}
+			r.Amended = restated.amended(r.Amended, it)
 		}
 		if !b.Holders.IsZero() {
 			r.Holders, r.Widenings = r.Holders.Widened(b.Holders), append(r.Widenings, it.Statement)
@@ -264,7 +272,7 @@ func (r *Recipient) fold(it *item) {
 }
 
 // foldLast applies a statement whose effect depends on all the others.
-func (r *Record) foldLast(it *item) {
+func (r *Record) foldLast(it *item, restated restatements) {
 	switch b := it.body.(type) {
 	case statement.Certificate:
 		if r.Certificate == nil && r.Seal != nil && r.Seal.Root == b.Root {
@@ -273,20 +281,32 @@ func (r *Record) foldLast(it *item) {
 	case statement.Recipients:
 		r.noteEdit(b.Time)
 	case statement.Revoke:
-		if r.noteEdit(b.Time); r.revoked == nil {
-			r.revoked, r.revokedWhen = map[int][]identity.ID{}, map[int]time.Time{}
+		r.noteEdit(b.Time)
+		r.foldRevocation(it, !restated.has(it))
+	}
+}
+
+func (r *Record) foldRevocation(it *item, decides bool) {
+	date := Claimed(it.time)
+	if r.revoked == nil {
+		r.revoked, r.revokedWhen = map[int][]identity.ID{}, map[int]time.Time{}
+	}
+	if decides {
+		r.revokedWhen[it.seq] = latest(r.revokedWhen[it.seq], date)
+		r.revoked[it.seq] = append(r.revoked[it.seq], it.parties()...)
+	}
+	for _, id := range it.parties() {
+		at, named := r.index[id]
+		if !named || r.Recipients[at].heldFrom > it.seq {
+			continue
 		}
-		r.revokedWhen[b.Seq] = latest(r.revokedWhen[b.Seq], Claimed(b.Time))
-		r.revoked[b.Seq] = append(r.revoked[b.Seq], b.Revoked...)
-		for _, id := range b.Revoked {
-			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
-				if !r.Recipients[at].Revoked { // a revocation that is restated keeps its date
-					r.Recipients[at].revoke(Claimed(b.Time))
-					r.Recipients[at].RevokedBy = r.deputyBehind(it)
-				}
-				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
-				r.Recipients[at].restated = latest(r.Recipients[at].restated, Claimed(b.Time))
-			}
+		line := &r.Recipients[at]
+		if !line.Revoked { // a revocation that is repeated keeps its date
+			line.revoke(date)
+			line.RevokedAt, line.RevokedBy = it.seq, r.deputyBehind(it)
+		}
+		if decides {
+			line.restated = latest(line.restated, date)
 		}
 	}
 }
@@ -301,7 +321,7 @@ func (r *Record) noteEdit(at int64) {
 func (r *Record) RevokedAlone(key identity.ID) bool {
 	line, named := r.Line(key)
 	for seq, keys := range r.revoked {
-		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
+		if named && line.heldFrom <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
 			return true
 		}
 	}

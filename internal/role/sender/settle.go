@@ -59,14 +59,14 @@ func choiceFor(known *record.Record, stakes record.Stakes) string {
 // naming is not restated, since it would then pass for the sender's own choice.
 func (e Editor) outrank(ctx context.Context, known *record.Record, stakes record.Stakes) (err error) {
 	for _, seq := range slices.Sorted(maps.Keys(stakes.Outsiders)) { // a revocation outranks a naming with the same Seq
-		err = cmp.Or(err, e.revoke(ctx, known, at(seq), stakes.Outsiders[seq]))
+		err = cmp.Or(err, e.restateRevocation(ctx, known, seq, stakes.Outsiders[seq]))
 	}
 	if stakes.Cancel { // the nodes then vote for nothing else
 		return errors.New("it is a cancel, which nothing can overrule")
 	}
 	for _, contested := range stakes.Namings {
 		if contested.Naming.Author.ID() == known.Sender {
-			err = cmp.Or(err, e.restateNaming(ctx, known.ID, contested))
+			err = cmp.Or(err, e.restateNaming(ctx, known, contested))
 		} else {
 			line, _ := known.Line(contested.Key)
 			err = fmt.Errorf("it is about %s, whom a deputy has added", cmp.Or(line.Owner, line.ID))
@@ -75,22 +75,41 @@ func (e Editor) outrank(ctx context.Context, known *record.Record, stakes record
 	return cmp.Or(err, e.restateTerms(ctx, known, stakes))
 }
 
+// restate proposes statements, each after the mark which says that it is no new decision.
+func (e Editor) restate(ctx context.Context, known *record.Record, attachments [][]byte, statements ...signed.Message) error {
+	var marked []signed.Message
+	for _, m := range statements {
+		marked = append(marked, sign(e, known.MarkRestated(m)), m)
+	}
+	return e.propose(ctx, known.ID, marked, attachments)
+}
+
+// restateRevocation keeps out keys that are revoked or not named.
+func (e Editor) restateRevocation(ctx context.Context, known *record.Record, seq int, keys []identity.ID) error {
+	var revocations []signed.Message
+	now := e.now(ctx)
+	for revoked := range apart(known.Admitted, keys) {
+		revocations = append(revocations, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: now.UnixMilli(), Revoked: revoked}))
+	}
+	return e.restate(ctx, known, nil, revocations...)
+}
+
 // restateNaming signs the same naming with a higher Seq, so its keys, its date and a link's lapse stay as they are.
-func (e Editor) restateNaming(ctx context.Context, id delivery.ID, contested record.ContestedNaming) error {
+func (e Editor) restateNaming(ctx context.Context, known *record.Record, contested record.ContestedNaming) error {
 	naming, err := signed.Decode[statement.Recipients](contested.Naming)
 	if err != nil {
 		return err
 	}
 	var keys [][]byte
 	for _, hash := range record.Attachments(contested.Naming) {
-		key, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, id, hash) })
+		key, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, known.ID, hash) })
 		if err != nil {
 			return err
 		}
 		keys = append(keys, key)
 	}
 	naming.Seq = contested.Seq + 1
-	return e.propose(ctx, id, []signed.Message{sign(e, naming)}, keys)
+	return e.restate(ctx, known, keys, sign(e, naming))
 }
 
 // restateTerms restates the terms that are at stake. A new expiry counts from now, so it gets the time that is left.
@@ -111,5 +130,5 @@ func (e Editor) restateTerms(ctx context.Context, known *record.Record, stakes r
 		}
 		terms.Expires = new(max(known.ExpiresAt.Sub(now), 0).Truncate(time.Second) + time.Second)
 	}
-	return e.propose(ctx, known.ID, []signed.Message{sign(e, terms)}, nil)
+	return e.restate(ctx, known, nil, sign(e, terms))
 }
