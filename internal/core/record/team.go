@@ -14,6 +14,10 @@ import (
 // same Seq.
 func Vacancy(team string) identity.ID { return identity.ID(digest.Sum("vacancy", []byte(team))) }
 
+// WholeTeam returns an id that is nobody's key. It is revoked with a single member, at the same Seq, if the team is
+// meant. That member is then not [Record.RevokedAlone], for commit 9f0f77b too.
+func WholeTeam(team string) identity.ID { return identity.ID(digest.Sum("whole team", []byte(team))) }
+
 // TeamRevoked returns the Seq and the date of the latest revocation of a team itself: one that has left it with
 // nobody, and has no [Vacancy]. The Seq is 0 if there is none. It needs the whole record.
 func (r *Record) TeamRevoked(team string) (last int, _ time.Time) {

@@ -9,7 +9,7 @@ import (
 
 func TestWhoComesBackAfterARevocation(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dana"}})
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dana", "erin"}})
 	ctx, alice, bob, carol := t.Context(), c.User("alice"), c.User("bob"), c.User("carol")
 
 	t.Run("one who has signed is added again", func(t *testing.T) {
@@ -34,6 +34,17 @@ func TestWhoComesBackAfterARevocation(t *testing.T) {
 		run(t, alice, "revoke", id, "--to", "bob")
 		run(t, alice, "add", id, "--to-any", "South=bob,dana")
 		ct.Fails(t, bob.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "revoked")
+	})
+	t.Run("a team's only member comes back with it, unless revoked alone too", func(t *testing.T) {
+		source, want := ct.Package(t, 0, 1000, 6)
+		id := run(t, alice, "send", source, "--to-any", "Sound=bob", "--to-any", "Grade=carol").Delivery
+		for _, name := range []string{"Sound", "Sound", "Grade", "carol"} {
+			run(t, alice, "revoke", id, "--to", name)
+		}
+		run(t, alice, "add", id, "--to-any", "Sound=bob,dana")
+		ct.Receive(t, bob, id, want)
+		run(t, alice, "add", id, "--to-any", "Grade=carol,erin")
+		ct.Fails(t, carol.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "revoked")
 	})
 	t.Run("one who has used a link, and has no key yet, is not slipped in with a team", func(t *testing.T) {
 		source, _ := ct.Package(t, 0, 1000, 5)

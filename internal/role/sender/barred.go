@@ -156,6 +156,29 @@ func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []ident
 	return ids
 }
 
+// wholeTeam returns the [record.WholeTeam] to revoke with keys, if they are one person who goes because the team does.
+func (e Editor) wholeTeam(known *record.Record, keys []identity.ID) []identity.ID {
+	if !known.OnePerson(keys) {
+		return nil
+	}
+	for _, key := range keys {
+		if line, _ := known.Line(key); hasHouse(e.byName, line.Team) {
+			return []identity.ID{record.WholeTeam(line.Team)}
+		}
+	}
+	return nil
+}
+
+// teamsByName returns the barred teams, but none that is barred only through a person.
+func teamsByName(bars []bar) (teams []string) {
+	for _, b := range bars {
+		if b.person == (identity.ID{}) && b.Team != "" && !b.in.RevokedAlone(b.ID) {
+			teams = append(teams, b.Team)
+		}
+	}
+	return teams
+}
+
 // staffedHouses returns the houses that go on when these people are revoked in known: the user has not named them,
 // and later versions have other members for them.
 func (e Editor) staffedHouses(all Series, known *record.Record, people []identity.ID) (houses []string) {

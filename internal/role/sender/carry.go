@@ -73,7 +73,7 @@ func (s *send) followSeries(ctx context.Context) error {
 		gone = gone.with(hers)
 	}
 	unnamed := s.addressees().missing(known.Record, false).within(gone)
-	e.Houses = gone.Links
+	e.Houses, e.byName = gone.Links, teamsByName(bars)
 	return e.shutOut(ctx, known, append(keys, unnamed.ids()...))
 }
 

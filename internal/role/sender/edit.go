@@ -39,6 +39,7 @@ type Editor struct {
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
 	Houses    []string      // the teams and links that are revoked by their names
 
+	byName  []string      // those of Houses that do not just follow from revoking a link's owner
 	staffed []string      // see [Editor.staffedHouses]
 	clock   *follow.Clock // a send's, which has read the nodes' time with its roster
 }
@@ -374,7 +375,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 		return err
 	}
 	e.staffed = e.staffedHouses(before, known.Record, once.To)
-	e.Houses = slices.Concat(e.Houses, e.linkHouses(before, known.Record, once.To))
+	e.byName, e.Houses = e.Houses, slices.Concat(e.Houses, e.linkHouses(before, known.Record, once.To))
 	if err = e.shutOut(ctx, known, once.To); err == nil {
 		return e.carryOver(ctx, known.Record, before, once.To)
 	} else if !known.Ended() {
@@ -403,7 +404,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 		}
 	}
 	if live {
-		active = append(active, restated(known.Record, to, active)...)
+		active = append(active, e.restated(known.Record, to, active)...)
 	}
 	slices.SortFunc(active, identity.Compare)
 	if active = slices.Compact(active); len(active) > 0 {
@@ -433,8 +434,8 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 
 // restated returns the keys in to that are revoked already but must be revoked again together with active, so that
 // the record shows whether a person was revoked individually or with a team.
-func restated(known *record.Record, to, active []identity.ID) (keys []identity.ID) {
-	alone := known.OnePerson(to)
+func (e Editor) restated(known *record.Record, to, active []identity.ID) (keys []identity.ID) {
+	alone := known.OnePerson(to) && e.wholeTeam(known, to) == nil
 	for _, who := range to {
 		for _, line := range known.Lines(who) {
 			if alone && line.Revoked && !known.RevokedAlone(line.ID) {
@@ -458,6 +459,7 @@ func (e Editor) now(ctx context.Context) time.Time {
 
 func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
 	a, vacancies := known.Admitted, e.vacancies(known, to)
+	to = slices.Concat(to, e.wholeTeam(known, to))
 	var parties []string
 	for _, who := range slices.Concat(to, vacancies) {
 		parties = append(parties, who.String())
