@@ -21,11 +21,18 @@ func (u *updater) markTree() error {
 	if last < 0 || u.steps[last].Name.local() == top {
 		return nil
 	}
-	err := u.putMarker(top)
-	if errors.Is(err, fs.ErrPermission) { // only the folders that change need be writable
-		err = u.putMarker(filepath.Dir(u.steps[last].Name.local()))
+	return tree.Failure("write in", u.shown(u.plan.Top), u.markOutermost(filepath.Dir(u.steps[last].Name.local())))
+}
+
+// markOutermost marks the first folder that allows it, from the top down to folder, since only those that change need
+// be writable. If that one is cut, it could not be removed from its parent anyway.
+func (u *updater) markOutermost(folder string) error {
+	if parent := filepath.Dir(folder); parent != "." {
+		if err := u.markOutermost(parent); !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
 	}
-	return tree.Failure("write in", u.shown(u.plan.Top), err)
+	return u.putMarker(folder)
 }
 
 // putMarker notes the marker's path in the area first, so that none is left that nobody knows of. It is named like
@@ -35,7 +42,7 @@ func (a *area) putMarker(folder string) error {
 	if err := a.keep(markerNote, storeName(marker)); err != nil {
 		return err
 	}
-	f, err := a.dir.OpenFile(marker, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	f, err := a.volume.openFile(a.dir, marker, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	} else if err := errors.Join(a.volume.syncOpen(f), f.Close()); err != nil {

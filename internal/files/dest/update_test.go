@@ -418,3 +418,15 @@ func expectRescued(t *testing.T, out string, want files) {
 	}
 	expect(t, rescued[0], want)
 }
+
+func TestTheMarkerKeepsNoCutFolder(t *testing.T) {
+	v1, v2 := pack(t, files{"film/a/reel": "1", "film/a/scene/take/f": "1"}), pack(t, files{"film/a/reel": "1"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	v2.mustReceive(t, out, v2.over(v1), spy{before: func(call, name string) error {
+		if call == "open" && strings.HasPrefix(name, "film/.baton-update-") {
+			return os.ErrPermission
+		}
+		return nil
+	}})
+	expect(t, filepath.Join(out, "film", "a"), files{"reel": "1"})
+}
