@@ -216,3 +216,16 @@ func TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName(t *testing.T) {
 		}),
 	})
 }
+
+func TestAFileThatWasSentDoesNotCountAsLeftOut(t *testing.T) {
+	playEach(t, map[string]func(console.Console){"with an excluded hard link": func(c console.Console) {
+		c.Write("reel/logo", 10)
+		ct.Check(c, os.Link(c.Path("reel/logo"), c.Path("reel/logo.bak")))
+		latest := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude logo.bak").Delivery.String()
+		for size := range 2 {
+			c.Write("reel/notes", 10+size)
+			latest = console.Last[baton.Handoff](c, "alice send ./reel --replaces", latest).Delivery.String()
+		}
+		c.Omits(c.Do("bob show", latest), "logo.bak")
+	}})
+}

@@ -48,7 +48,15 @@ func (s *Source) noteTraces(ctx context.Context, all []omission, earlier []Trace
 	}); err != nil {
 		return err
 	}
-	s.traces = slices.DeleteFunc(s.traces, func(t Trace) bool { return !t.Origin.Known() && t.Folder == nil })
+	found, err := s.findOrigins(ctx, originsOf(s.traces))
+	if err != nil {
+		return err
+	}
+	sent := map[disk.Origin]bool{} // by another hard link
+	for _, origin := range found {
+		sent[origin] = origin.Known()
+	}
+	s.traces = slices.DeleteFunc(s.traces, func(t Trace) bool { return sent[t.Origin] || !t.Origin.Known() && t.Folder == nil })
 	s.stillOut = originsOf(s.traces)
 	for _, t := range earlier {
 		if t.Origin.Known() && !s.stillOut[t.Origin] {
@@ -68,19 +76,27 @@ func originsOf(traces []Trace) map[disk.Origin]bool {
 	return origins
 }
 
-// checkNotRenamed refuses an entry that an earlier version has left out under another name.
-func (s *Source) checkNotRenamed(ctx context.Context, earlier Replaced) error {
-	wasOut := originsOf(earlier.Traces)
-	if len(wasOut) == 0 {
-		return nil
+// findOrigins returns, by entry, the origins that are among those sought. The others are unknown.
+func (s *Source) findOrigins(ctx context.Context, sought map[disk.Origin]bool) ([]disk.Origin, error) {
+	if len(sought) == 0 {
+		return nil, nil
 	}
-	renamed := make([]bool, len(s.listing.Entries))
-	err := tree.Each(ctx, len(renamed), func(i int) error {
+	found := make([]disk.Origin, len(s.listing.Entries))
+	return found, tree.Each(ctx, len(found), func(i int) error {
 		defer s.walker.advance()
-		renamed[i] = i > 0 && slices.ContainsFunc(s.pathsTo(i), func(path string) bool { return wasOut[disk.OriginOf(path)] })
+		for _, path := range s.pathsTo(i) {
+			if origin := disk.OriginOf(path); i > 0 && sought[origin] {
+				found[i] = origin
+			}
+		}
 		return nil
 	})
-	if i := slices.Index(renamed, true); i >= 0 {
+}
+
+// checkNotRenamed refuses an entry that an earlier version has left out under another name.
+func (s *Source) checkNotRenamed(ctx context.Context, earlier Replaced) error {
+	found, err := s.findOrigins(ctx, originsOf(earlier.Traces))
+	if i := slices.IndexFunc(found, disk.Origin.Known); i >= 0 {
 		return askForPatterns(printable.Text(s.listing.Path(i)) + " is what an earlier version left out under another name")
 	}
 	return err
