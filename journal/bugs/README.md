@@ -11,6 +11,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the simulations lose nothing, but they give repair more of a crowded line than real relays do | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
+| B3 of the list at 9f0f77b | [A correction sends an excluded file that was saved and renamed, or copied](saved-excluded-file-is-sent.md) | open | none |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: in a rush one modelled relay still closes 66 connections that are in use, where ten closed 6,648. The real run was repeated only at low rates | on a small network, sends beyond 128 to 256 wait in line, and only half as many begin within 30 s. A killed send keeps its place for 15 minutes |
 | new | [104 relays jam on one machine](hundred-relays-jam.md) | open: the machine runs out of processor time, and retries then add to the load | none |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
@@ -23,6 +24,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [Keepers ordered needless repairs after a relay had lost the same lots twice](orders-go-on-after-an-old-disk.md) | mended | none |
 | none; caused by the fix in 8bc528ea | [A stopped update took its own folder for another](stopped-update-disowned-its-own-folder.md) | mended | five more syncs for each update, and an empty hidden file in its folder meanwhile |
 | none; caused by the fix in d5eddf55 | [The times of old notes vouched for a tagged file](old-notes-vouched-for-a-tagged-file.md) | mended, by undoing that proof | a part that 9f0f77b took, or an edited file's neighbour, again needs `--replace` once the relays no longer give its version |
+| none; caused by the fix in e78970dd | [An update's marker kept a cut folder](marker-kept-a-cut-folder.md) | mended | one more synced note for each read-only folder that is tried |
 | A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | mended | one read of the file list before an update is queued |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; a part that 9f0f77b took needs `--replace` if the relays no longer give its version | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
@@ -135,7 +137,8 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [An inherited pattern cut a wanted file, or let an excluded one through](inherited-pattern-is-guessed.md) | mended | after a rename or another change of the paths, patterns with a slash must be typed again |
 | new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | such a send asks for the patterns |
 | new | [An inherited pattern missed files that had moved inside the package](inherited-pattern-misses-moved-files.md) | mended | the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of an excluded one makes the send ask for the patterns |
-| B3 of the list at 9f0f77b | [A correction sent an excluded folder that had been renamed](renamed-excluded-folder-was-sent.md) | mended | a send examines each excluded entry, and keeps about 16 bytes for it. A correction with inherited patterns examines each entry once more. It asks for the patterns if an excluded folder was deleted and another folder is new, or if a sent file is a hard link to an excluded one |
+| B3 of the list at 9f0f77b | [A correction sent an excluded folder that had been renamed](renamed-excluded-folder-was-sent.md) | mended | a send examines each excluded entry, and keeps about 16 bytes for it. A correction with inherited patterns examines each entry once more. It asks for the patterns if an excluded folder was deleted and another folder is new |
+| none; caused by the fix in 309b958a | [An excluded hard link stopped a correction](hard-link-stopped-a-correction.md) | mended | a send that leaves anything out examines each entry once more |
 | new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
 | new | [An upload link for a misspelt region drew no warning](upload-link-for-no-relay.md) | mended | one more fetch of the roster for a restricted link |
 | new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |

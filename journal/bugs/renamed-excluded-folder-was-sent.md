@@ -3,7 +3,7 @@
 - Scripts: renamed-excluded-folder-is-sent
 - Tests: TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName
 - State: mended
-- Cost: a send examines each excluded entry, and keeps about 16 bytes for it. A correction with inherited patterns examines each entry once more. It asks for the patterns if an excluded folder was deleted and another folder is new, or if a sent file is a hard link to an excluded one
+- Cost: a send examines each excluded entry, and keeps about 16 bytes for it. A correction with inherited patterns examines each entry once more. It asks for the patterns if an excluded folder was deleted and another folder is new
 
 A model left this case open in [the fix for moved files](inherited-pattern-misses-moved-files.md). Version 1 left out `private`. The sender renamed it, and the correction sent it with at most a warning. All four forms of that fix went by names.
 
