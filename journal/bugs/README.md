@@ -216,7 +216,7 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | stated limits: the first lies in signed bytes, and the second in a program that must be upgraded | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
-| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if its relays are under a quarter of the network | one user can gather its whole quota on a full network, and delay new offers for a day while it does. A restricted offer that has been passed can delay others within that day, also on an emptier network |
+| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages. A commit keeps a copy of its keys |
 | E4 (K24) | [A relay stayed above a lowered capacity](lowered-capacity.md) | mended | two more fields in a holder's answer. A relay may keep its excess until the other relays are upgraded |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |

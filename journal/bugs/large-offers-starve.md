@@ -1,9 +1,9 @@
 # Small offers starved a large or a restricted one
 - Rows: C7, K2
 - Scripts: none
-- Tests: TestASendIsHandedOffOrToldOfTheVolunteersHours, TestSmallOffersDoNotStarveALargeOne, TestSmallRestrictedOffersDoNotStarveALargeOne, TestAnOfferThatWaitsForAFewVolunteersHoldsUpNoOther, TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes, TestOffersForAnyRelayDoNotStarveARestrictedOne, TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt, TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo, TestARestrictedOfferOfMostOfItsRelaysGetsItsTurn. These show what is open: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestARestrictedOfferOfMostOfAFewRelaysIsPassed
-- State: partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if its relays are under a quarter of the network
-- Cost: one user can gather its whole quota on a full network, and delay new offers for a day while it does. A restricted offer that has been passed can delay others within that day, also on an emptier network
+- Tests: TestASendIsHandedOffOrToldOfTheVolunteersHours, TestSmallOffersDoNotStarveALargeOne, TestSmallRestrictedOffersDoNotStarveALargeOne, TestAnOfferThatWaitsForAFewVolunteersHoldsUpNoOther, TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes, TestOffersForAnyRelayDoNotStarveARestrictedOne, TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt, TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo. The stated limits: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestARestrictedOfferOfMostOfItsRelaysIsPassed
+- State: partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space
+- Cost: one user can gather its whole quota on a full network, and delay new offers for a day while it does
 
 A model that tested admission found that an offer which was first in line waited while 201 later ones passed it.
 
@@ -22,9 +22,9 @@ Letting them pass every held offer was the first try, and failed the test that r
 
 **Hours.** A tester gave all volunteers the same `--hours`. A send was told that the network can keep 0 B, and to send less. The rule is meant, since repair needs k volunteers at every hour. The refusal now names the hour.
 
-**A restricted offer of over half of its relays' space** (K23) was still passed for good, since others filled half of the network first. They now also wait once it would fit but for offers that came after it. While earlier deliveries are in its way it holds up nobody, so it can't close a network by arriving.
-The first try limited the later offers from the start. That let 4 pass where 10 did, and so brought the wrong guess back.
+**Why the rest stays.** Whoever has room held may keep it for good, and the nodes can't tell a second huge package from a second hostile one. So either several users can empty a full network of all others, or the second waits its turn.
+Likewise an unrestricted offer's bytes land on every relay. To hold over half of some relays' space, the whole network must stay over half empty, on one user's word. Both wait with a true reason, which the brief allows under overload.
 
-**Why the rest stays.** Whoever has room held may keep it for good, and the nodes can't tell a second huge package from a second hostile one. We tried holding room for every huge offer in its turn, with five of them among 70 small senders in the gate.
-Four got in and kept the whole network: 2 small sends were admitted in 300 turns, against 286. So the second waits until the first has ended.
-Likewise an unrestricted offer's bytes land on every relay. To hold most of a few relays' space, the whole network must stay mostly empty, for one small package. Both wait with a true reason, which the brief allows under overload.
+**Two attempts that failed** (K23).
+- Holding room for every huge offer in its turn, with five of them among 70 small senders: four got in and kept the whole network. Two small sends were admitted in 300 turns, against 286.
+- Commit 2d194842 made others wait once a restricted offer would fit but for later ones. A model that tested it had a send of 100 kB wait on a network that was 2% full (restricted-offer-closes-an-empty-network). That breaks the promise that a few members can't block admission, so we undid it.

@@ -64,7 +64,6 @@ type entry struct {
 	shape   shape
 	limit   int64       // the limit when the offer was decided, or 0 if that was before a restart
 	passed  delivery.ID // the offer for which room was reserved then, if this one overtook it
-	turn    int64       // its [waiter]'s, or 0 if that was before a restart
 	spread  int         // see [holdersOf]
 	since   time.Time   // when it reached its stage
 	heard   time.Time   // its sender's last sign of life
@@ -157,7 +156,7 @@ func (g *Gate) decide(o Offer, r *roster.Roster, now time.Time, needsConns bool)
 	}
 	g.Enter(o, now)
 	e := g.offers[o.ID]
-	if e.limit, e.turn = limit, me.turn; passes {
+	if e.limit = limit; passes {
 		e.passed = first.id
 	}
 	g.offers[o.ID] = e
@@ -378,7 +377,7 @@ func (g *Gate) Stored() (bytes int64) {
 func (g *Gate) move(o Offer, to stage, now time.Time) {
 	was := g.offers[o.ID]
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed, was.turn, holdersOf(o), now, now}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed, holdersOf(o), now, now}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }

@@ -60,7 +60,7 @@ func (g *Gate) checkRestricted(w waiter, r *roster.Roster) error {
 	if w.holders.IsZero() {
 		return nil
 	}
-	if room, _ := g.roomFor(w, r); w.stored > room {
+	if room := g.roomFor(w, r); w.stored > room {
 		return fault.Later.Errorf("the %s are full: the package needs %s and there is room for %s", w.holders, size(w.stored), size(max(room, 0)))
 	}
 	return nil
@@ -71,36 +71,28 @@ func (g *Gate) checkRestricted(w waiter, r *roster.Roster) error {
 const leastOverlap = 0.25
 
 // checkHeldOn reports whether me leaves room for first on the relays that first allows.
-// Within half of the limit, an offer that may use any relay waits only once nothing but later offers is in first's
-// way. Otherwise one user could close an empty network.
+// An offer that may use any relay waits for that only beyond half of the limit, or one user could close an empty network.
 func (g *Gate) checkHeldOn(first, me waiter, r *roster.Roster, limit int64) error {
-	if first.holders.IsZero() {
+	if first.holders.IsZero() || me.holders.IsZero() && g.Stored()+me.stored <= limit/2 {
 		return nil
 	}
-	room, overtaken := g.roomFor(first, r)
-	if me.holders.IsZero() && g.Stored()+me.stored <= limit/2 && first.stored > room+overtaken {
-		return nil
-	}
-	if part := overlap(me.holders, first.holders, r); part >= leastOverlap && int64(part*float64(me.stored))+first.stored > room {
+	if part := overlap(me.holders, first.holders, r); part >= leastOverlap && int64(part*float64(me.stored))+first.stored > g.roomFor(first, r) {
 		return fault.Later.Errorf("the network is full: room on relays that the package would use is held for an earlier offer")
 	}
 	return nil
 }
 
-// roomFor returns what the admitted offers leave of the relays that w allows, and what those of a later turn take there.
-func (g *Gate) roomFor(w waiter, r *roster.Roster) (room, overtaken int64) {
+// roomFor returns what the admitted offers leave of the relays that w allows.
+func (g *Gate) roomFor(w waiter, r *roster.Roster) int64 {
 	room, overlaps := w.allowed, map[string]float64{}
 	for _, e := range g.offers {
 		key := e.holders.Key()
 		if _, known := overlaps[key]; !known {
 			overlaps[key] = overlap(e.holders, w.holders, r)
 		}
-		bytes := int64(overlaps[key] * float64(e.charge.stored))
-		if room -= bytes; e.turn > w.turn {
-			overtaken += bytes
-		}
+		room -= int64(overlaps[key] * float64(e.charge.stored))
 	}
-	return room, overtaken
+	return room
 }
 
 // overlap returns the part of a delivery that lies on some relays, if it is spread evenly over its own.
