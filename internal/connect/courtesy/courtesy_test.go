@@ -63,3 +63,16 @@ func TestAGaugeTellsTheTwoDirectionsApartWhateverThePeersClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairKeepsItsPartOfALineThatRecipientsFill(t *testing.T) {
+	const line = 1e7
+	for left, want := range map[float64]float64{0.95 * line: 0.8, 0.5 * line: 1.0 / 3} { // by the household
+		g, rate := newGovernor(line), 0.0
+		for range 1000 {
+			rate = min(left, g.step(busyPace, rates{rate, left - rate}, 100*time.Millisecond, busyPace))
+		}
+		if got := rate / left; got < want-0.05 || got > want+0.05 {
+			t.Errorf("of %.2f of the line, repair gets %.2f, want %.2f", left/line, got, want)
+		}
+	}
+}

@@ -2,6 +2,8 @@ package courtesy
 
 import (
 	"time"
+
+	"baton/internal/core/share"
 )
 
 const (
@@ -38,7 +40,7 @@ func newGovernor(declared float64) governor {
 type rates struct{ repair, other float64 }
 
 // step returns the rate for repair, given the queue that the probes met. lag is how long a
-// change takes to show in them. Repair keeps a third of what the relay itself moves.
+// change takes to show in them.
 func (g *governor) step(elapsed time.Duration, lately rates, queue, lag time.Duration) float64 {
 	moved := lately.repair
 	switch g.deaf -= elapsed; {
@@ -50,5 +52,14 @@ func (g *governor) step(elapsed time.Duration, lately rates, queue, lag time.Dur
 	}
 	past := (g.pressed - recovery).Seconds() / recovery.Seconds()
 	g.rate = min(max(g.floor, g.summit*(1+(1-g.trough)*past*past*past)), g.ceiling)
-	return max(g.rate, lately.other/2)
+	return max(g.rate, g.least(lately))
+}
+
+// least returns the rate that repair keeps whatever the queue: a third of what the relay moves. While that traffic
+// fills the line by itself, repair keeps its whole part, since what it gave up would only go to recipients.
+func (g *governor) least(lately rates) float64 {
+	if own, weight := lately.repair+lately.other, share.Routine.Weight(); own >= g.ceiling {
+		return max(lately.other/2, min(own*weight/(weight+1), g.ceiling))
+	}
+	return lately.other / 2
 }
