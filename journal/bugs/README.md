@@ -196,7 +196,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new; caused by a fix | [After a rerun with other patterns, a correction denied having any](rerun-lost-the-patterns.md) | mended | none |
 | new | [Three events missed what had happened in between](events-missed-a-second-turn.md) | mended | one more look at the record after each download of a watch. A team that was revoked in steps gets one more event after the upgrade |
 | new | [An interrupted `relay drain` never told that the drain had ended](finished-drain-never-told.md) | mended | one more small file |
-| new; caused by a fix | [What a deputy's removal restated passed for a new decision](restatement-taken-for-a-decision.md) | mended | each restatement takes one more of a delivery's 4,000 revocations |
+| new; caused by a fix | [What a deputy's removal restated passed for a new decision](restatement-taken-for-a-decision.md) | partly: the leaks and the loss are mended, and smaller wrong answers remain | each restatement takes one more of a delivery's 4,000 revocations |
 | new | [A team of one came back without its member](team-of-one-came-back-empty.md) | mended | one more statement in the revocation of a team of one |
 
 ## Before commit 9f0f77b

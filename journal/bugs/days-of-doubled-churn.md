@@ -75,4 +75,6 @@ On seed 1 chance takes a third of the fast relays away, and one stripe lacks fou
 Any relay on the roster can ask for bytes as repair. One that spends that bandwidth can now take 80% of a holder's uplink from a crowd, where it got 5%. Downloads beside repair were not timed.
 
 **Real lines give less.** A model that tested the fix put two holders behind lines of 20 Mbit/s, with ten recipients and twelve copying relays. Repair got 21 to 27%, where it had got 3%. At such shares the table above still loses deliveries, so the simulator's result shows no fix.
-The recipients fill the line's queue, and the rule that spares a volunteer's ping then cuts repair to a third of what the relay moves (`governor.step`). Without that rule repair got 58%. The thing to try is a higher floor while the relay's own traffic fills its declared uplink, measured against that ping.
+The recipients fill the line's queue, and the rule that spares a volunteer's ping then cuts repair to a third of what the relay moves (`governor.step`). Without that rule repair got 58%. 
+Repair now keeps its whole part while the relay's own traffic is 80% of its declared uplink (TestRepairKeepsItsPartOfALineThatRecipientsFill). In three runs in turns on a quiet machine it got 50, 36 and 51%, against 20, 21 and 22%. Recipients got 41 to 59%, against 70 to 72%, and the line's queue was full either way.
+The script asks for 55%, and the simulation needs two thirds, so this stays open. Why the rest is missing was not traced. Repair may now also keep a queue going beside a recipient who alone would not fill the line; that was not measured.

@@ -1,8 +1,8 @@
 # What a deputy's removal restated passed for a new decision
 - Rows: new; caused by a fix
-- Scripts: removal-makes-a-deputys-pick-the-senders, removal-pardons-a-revoked-person, removal-keeps-a-longer-term-from-a-correction, removal-bars-whom-the-sender-let-back, removal-keeps-a-member-out-of-her-team
+- Scripts: removal-makes-a-deputys-pick-the-senders, removal-pardons-a-revoked-person, removal-keeps-a-longer-term-from-a-correction, removal-bars-whom-the-sender-let-back, removal-keeps-a-member-out-of-her-team. Open: overruled-late-add-bars-the-newcomer, removal-restarts-the-keep-period, removal-logs-an-expire-that-nobody-ran, old-team-of-one-comes-back-without-its-member, old-program-takes-a-restatement-for-a-revoke
 - Tests: TestARemovalDecidesNothingAnew, TestAReleaseAcceptsTheMarksOfRestatementsAndWholeTeams
-- State: mended
+- State: partly: the leaks and the loss are mended, and smaller wrong answers remain
 - Cost: each restatement takes one more of a delivery's 4,000 revocations
 
 A model that tested the record found it. A deputy's edit got three votes and failed, and she was removed later. The next version then went to her pick, or to a revoked person, or left out someone whom the sender had let back. A correction kept an hour in place of thirty days. A member stayed out of her team as "revoked alone".
