@@ -1,6 +1,6 @@
 # After a rerun with other patterns, a correction denied having any
 - Rows: new; caused by a fix
-- Scripts: rerun-makes-a-correction-forget-its-patterns, rerun-drops-a-pattern-for-the-correction
+- Scripts: rerun-makes-a-correction-forget-its-patterns, rerun-drops-a-pattern-for-the-correction, upgraded-rerun-drops-the-patterns
 - Tests: TestExclusionsHoldForForksAndAfterARerun
 - State: mended
 - Cost: none
@@ -10,3 +10,5 @@ A model repeated a finished send with one more `--exclude`, which took the same 
 The rerun stored the hash of its patterns, but only an upload stored the patterns. A rerun that adds patterns now stores them first.
 
 My first form stored any rerun's patterns, since I took the latest command for the user's wish. A model then reran with one pattern less while the private folder was away, and the correction sent that folder. After such a rerun, the correction asks as before.
+
+The next tester reran a send of 9f0f77b with no pattern. That replaced the hash, which was the only sign that there had been patterns. The rerun now notes that they are unknown.

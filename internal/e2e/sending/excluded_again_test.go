@@ -1,7 +1,9 @@
 package sending
 
 import (
+	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"baton/internal/lab/cluster"
@@ -33,5 +35,17 @@ func TestExclusionsHoldForForksAndAfterARerun(t *testing.T) {
 		write("private", "y")
 		write("newer", "3")
 		ct.Fails(c, c.Try("alice send ./reel --replaces", second), 2, "--no-exclude")
+
+		old := send("./reel --to bob --exclude private")
+		ct.Check(c, filepath.WalkDir(c.User("alice").Home, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Name() == "excluded.1" { // which commit 9f0f77b did not write
+				return os.Remove(path)
+			}
+			return err
+		}))
+		ct.Check(c, os.Remove(c.Path("reel/private")))
+		console.Equal(c, "the rerun's delivery", send("./reel --to bob"), old)
+		write("private", "z")
+		ct.Fails(c, c.Try("alice send ./reel --replaces", old), 2, "--no-exclude")
 	})
 }

@@ -25,17 +25,22 @@ type excluded struct {
 	Layout   layout
 	Omitted  [][]byte       `cbor:",omitempty"`
 	Traces   []source.Trace `cbor:",omitempty"`
+	Unknown  bool           `cbor:",omitempty"` // the send had patterns that were not kept
 }
 
 func (s *send) patterns() excluded {
-	return excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces()}
+	return excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces(), false}
 }
 
 // addPatterns keeps the patterns of a rerun, unless it drops some of the attempt's. A later version then asks.
 func (s *send) addPatterns() error {
 	id, now := s.attempt.id().String(), s.patterns()
 	then, _ := readNote[excluded](s.Home, memo.Kind, id, excludedFile)
-	if !then.explains(s.attempt.Choice) || len(s.Exclude) == 0 || len(then.droppedBy(s.Exclude)) > 0 {
+	if s.attempt.Choice != (digest.Hash{}) && !then.explains(s.attempt.Choice) {
+		then.Unknown = true
+		return writeNote(s.Home, memo.Kind, id, excludedFile, then)
+	}
+	if len(s.Exclude) == 0 || len(then.droppedBy(s.Exclude)) > 0 {
 		return nil
 	}
 	now.Omitted = bytesOf(slices.Compact(slices.Sorted(slices.Values(stringsOf(slices.Concat(now.Omitted, then.Omitted))))))
@@ -121,7 +126,7 @@ func (e Editor) choiceOf(o *Options) (digest.Hash, error) {
 
 // explains reports whether a send with these patterns can have that [Options.choice].
 func (x excluded) explains(choice digest.Hash) bool {
-	return slices.ContainsFunc([]source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks, source.KeepSymlinks}, func(policy source.SymlinkPolicy) bool {
+	return !x.Unknown && slices.ContainsFunc([]source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks, source.KeepSymlinks}, func(policy source.SymlinkPolicy) bool {
 		return (&Options{Symlinks: policy, Exclude: stringsOf(x.Patterns)}).choice() == choice
 	})
 }
