@@ -83,21 +83,22 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 }
 
 // findBase returns the latest version that the tree under the final name may once have been as a whole, by its
-// index among the earlier ones, or -1 for this very version. If the user has signed for none, it is the oldest.
+// index among the earlier ones, or -1 for this or a later one. If the user has signed for none, it is the oldest.
 func (d *Dest) findBase(ctx context.Context) (int, error) {
 	var whole []int
-	versions := append([]*Version{d.series.This}, d.series.Earlier...)
+	versions, this := slices.Concat(d.series.Later, []*Version{d.series.This}, d.series.Earlier), len(d.series.Later)
+	reached := slices.ContainsFunc(versions[:this+1], func(v *Version) bool { return v.Signed && v.Arrived })
 	for at, v := range versions {
-		if v.Signed && (at > 0 || v.Arrived) || at == len(versions)-1 {
+		if at != this && v.Signed || at == this && reached || at == len(versions)-1 {
 			whole = append(whole, at)
 		}
 	}
 	for ; len(whole) > 1 && d.present[0] != absent; whole = whole[1:] {
 		if before, err := d.predates(ctx, versions, whole[0]); err != nil || !before {
-			return whole[0] - 1, err
+			return max(whole[0]-this, 0) - 1, err
 		}
 	}
-	return whole[0] - 1, nil
+	return max(whole[0]-this, 0) - 1, nil
 }
 
 // predates reports whether the tree has never been turned into v, the nth of some versions. It then has nothing that v brought, and

@@ -172,3 +172,28 @@ func TestAnUpdateKeepsWhatAnEarlierReleaseSentAndASendNowSkips(t *testing.T) {
 	maps.Copy(junk, files{"a": "22"})
 	expect(t, filepath.Join(out, "film"), junk)
 }
+
+func TestGoingBackKeepsACutFileOnlyIfTheFolderHasHadTheLaterVersion(t *testing.T) {
+	v1 := pack(t, files{"film/a": "1", "film/scene": "cut"})
+	v2, v3 := pack(t, files{"film/a": "22"}), pack(t, files{"film/a": "333"})
+	kept, cut := files{"a": "22", "scene": "cut"}, files{"a": "22"}
+	for name, c := range map[string]struct {
+		a       string
+		arrived bool
+		want    files
+	}{
+		"updated to the third":         {"333", true, kept},
+		"updated, and moved":           {"333", false, kept},
+		"updated, and a part is back":  {"22", true, kept},
+		"never updated":                {"1", false, cut},
+		"updated, and wholly restored": {"1", true, cut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			out, opts := treetest.Write(t, t.TempDir(), files{"film/a": c.a, "film/scene": "cut"}), v2.over(v1)
+			opts.Series.Later = []*Version{v3.version()}
+			opts.Series.Later[0].Arrived, opts.Series.Earlier[0].Arrived = c.arrived, c.arrived
+			v2.mustReceive(t, out, opts, newHasty())
+			expect(t, filepath.Join(out, "film"), c.want)
+		})
+	}
+}

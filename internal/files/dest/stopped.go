@@ -138,6 +138,11 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 
 var errTakenBack = errors.New("an update that had been stopped halfway was taken back")
 
+// AwaitsTree reports whether [FinishUpdates] tells the user to put back the folder of the update at a [Dest.PartialPath].
+func AwaitsTree(ctx context.Context, path string) bool {
+	return hasFile(path, planName) && awaitsTreeAt(ctx, path) != ""
+}
+
 // awaitsTreeAt returns advice if the plan in a hidden folder lacks its tree, which may come back. It returns "" if the
 // user has restored all that the update took away.
 func awaitsTreeAt(ctx context.Context, path string) (advice string) {

@@ -201,8 +201,12 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	r.limitConsent()
-	r.halfMerged = dest.HalfMerged(filepath.Join(r.Out, dest.PartialName(p.listing, dest.Options{Tag: r.Delivery.String(), Only: p.only})))
+	partial := filepath.Join(r.Out, dest.PartialName(p.listing, dest.Options{Tag: r.Delivery.String(), Only: p.only}))
+	r.halfMerged = dest.HalfMerged(partial)
 	r.warnIfReplaced()
+	if r.released() && r.lacksTarget() && dest.AwaitsTree(ctx, partial) { // opening would drop the plan, with nothing to receive in its place
+		return plan, ended(r.record)
+	}
 	if err := r.findSeries(ctx); err != nil {
 		return plan, err
 	}

@@ -52,6 +52,11 @@ func (s *session) warnIfReplaced() {
 // target returns the path that the package gets.
 func (r *reception) target() string { return filepath.Join(r.Out, r.pkg.listing.Name) }
 
+func (r *reception) lacksTarget() bool {
+	_, err := os.Lstat(r.target())
+	return os.IsNotExist(err)
+}
+
 // isOneOfSeveral reports whether the record says that a delivery has other versions.
 func isOneOfSeveral(l record.Lineage) bool { return l.Version != nil || l.Replaced() }
 
