@@ -71,3 +71,8 @@ Several new rules were wrong at first, and were corrected from the manual. For e
 ## Not covered
 
 This check had no power cuts, wrong clocks, lying relays, overload or withdrawals, and did not look for plaintext in traffic. It used neither the page nor the Go package. Its versions had one stripe and about 10 MB, and no deputy was also a recipient. Only a handful of restricted deliveries tried a forbidden gateway.
+
+## The check at commit 85527017
+
+A model repeated the check with `scripts/promise-check`, and found no new bug of the product. Three profiles were not clean. In `newer` a rule took an upload link's maker for a removed deputy. In `contest` the driver had killed all eight tries of two sends. In `upgrade`, three receives by 9f0f77b took no lease. No rule was loosened.
+The profiles `stale`, `twofaced`, `seven`, `builders` and `epochs` did not run at that commit.

@@ -107,7 +107,7 @@ func (d *Dest) findBase(ctx context.Context) (int, error) {
 func (d *Dest) predates(ctx context.Context, versions []*Version, nth int) (bool, error) {
 	v, older := versions[nth], versions[nth+1:]
 	before := !v.Arrived && slices.ContainsFunc(older, func(o *Version) bool { return o.Arrived })
-	if before && slices.ContainsFunc(versions[:nth+1], func(o *Version) bool { return o.Tried }) &&
+	if before && slices.ContainsFunc(versions[min(nth, len(d.series.Later)):nth+1], func(o *Version) bool { return o.Tried }) &&
 		!slices.ContainsFunc(versions[:nth], func(o *Version) bool { return o.Arrived }) {
 		return true, nil
 	}

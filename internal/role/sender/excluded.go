@@ -35,17 +35,22 @@ func (s *send) patterns() excluded {
 // addPatterns keeps the patterns of a rerun, unless it drops some of the attempt's. A later version then asks.
 func (s *send) addPatterns() error {
 	id, now := s.attempt.id().String(), s.patterns()
-	then, _ := readNote[excluded](s.Home, memo.Kind, id, excludedFile)
-	if s.attempt.Choice != (digest.Hash{}) && !then.explains(s.attempt.Choice) {
+	then, kept := readNote[excluded](s.Home, memo.Kind, id, excludedFile)
+	if !kept && s.attempt.Choice != (digest.Hash{}) && !then.explains(s.attempt.Choice) {
 		then.Unknown = true
 		return writeNote(s.Home, memo.Kind, id, excludedFile, then)
 	}
-	if len(s.Exclude) == 0 || len(then.droppedBy(s.Exclude)) > 0 {
+	if !then.givesWayTo(s.Exclude) {
 		return nil
 	}
 	now.Omitted = bytesOf(slices.Compact(slices.Sorted(slices.Values(stringsOf(slices.Concat(now.Omitted, then.Omitted))))))
 	now.Traces = slices.Concat(now.Traces, then.Traces)
 	return writeNote(s.Home, memo.Kind, id, excludedFile, now)
+}
+
+// givesWayTo reports whether there are patterns to keep, and they include all of x's.
+func (x excluded) givesWayTo(patterns []string) bool {
+	return len(patterns) > 0 && !x.Unknown && len(x.droppedBy(patterns)) == 0
 }
 
 func (x excluded) droppedBy(patterns []string) []string {
@@ -98,7 +103,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 	switch {
 	case err != nil:
 		return err
-	case choice != digest.Hash{} && !then.explains(choice):
+	case then.Unknown || choice != digest.Hash{} && !then.explains(choice):
 		return fault.WithHint(fault.Usage.Errorf("delivery %s was sent with --exclude, and this home has not kept the patterns", o.Replaces.Short()),
 			"give them again with --exclude, or add --no-exclude to send every file")
 	case kept:
@@ -126,7 +131,7 @@ func (e Editor) choiceOf(o *Options) (digest.Hash, error) {
 
 // explains reports whether a send with these patterns can have that [Options.choice].
 func (x excluded) explains(choice digest.Hash) bool {
-	return !x.Unknown && slices.ContainsFunc([]source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks, source.KeepSymlinks}, func(policy source.SymlinkPolicy) bool {
+	return slices.ContainsFunc([]source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks, source.KeepSymlinks}, func(policy source.SymlinkPolicy) bool {
 		return (&Options{Symlinks: policy, Exclude: stringsOf(x.Patterns)}).choice() == choice
 	})
 }

@@ -25,7 +25,8 @@ type memoWriter struct {
 func (s *send) beginMemo() *memoWriter {
 	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
 	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
-	if patterns := s.patterns(); len(s.Exclude) > 0 {
+	then, _ := readNote[excluded](s.Home, memo.Kind, w.id.String(), excludedFile)
+	if patterns := s.patterns(); then.givesWayTo(s.Exclude) {
 		w.writing.Go(func() error { return writeNote(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
 	}
 	return w
