@@ -74,5 +74,5 @@ This check had no power cuts, wrong clocks, lying relays, overload or withdrawal
 
 ## The check at commit 85527017
 
-A model repeated the check with `scripts/promise-check`, and found no new bug of the product. Three profiles were not clean. In `newer` a rule took an upload link's maker for a removed deputy. In `contest` the driver had killed all eight tries of two sends. In `upgrade`, three receives by 9f0f77b took no lease. No rule was loosened.
+A model repeated the check with `internal/lab/promise-check`, and found no new bug of the product. Three profiles were not clean. In `newer` a rule took an upload link's maker for a removed deputy. In `contest` the driver had killed all eight tries of two sends. In `upgrade`, three receives by 9f0f77b took no lease. No rule was loosened.
 The profiles `stale`, `twofaced`, `seven`, `builders` and `epochs` did not run at that commit.
