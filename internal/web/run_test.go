@@ -82,11 +82,11 @@ func TestARowKnowsThatItsFilesHaveArrived(t *testing.T) {
 			d.Errorf("after a crash in the download, the row is %+v", d.stored(1).transferView)
 		}
 		d.phase(signing, 0, 0)
-		d.must(d.steer(1, "stop"))
+		d.must(d.steer(1, "stop", ""))
 		synctest.Wait()
-		d.must(d.steer(1, "resume"))
+		d.must(d.steer(1, "resume", ""))
 		d.phase("finding the delivery", 0, 0)
-		d.must(d.steer(1, "stop"))
+		d.must(d.steer(1, "stop", ""))
 		synctest.Wait()
 		d.settle(baton.Status{Delivery: id, Standing: baton.Cancelled})
 		if row := d.stored(1); row.State != cancelled || !row.Arrived {

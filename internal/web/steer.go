@@ -18,9 +18,15 @@ func transferNumber(r *http.Request) int {
 	return number
 }
 
+// A steering is what a row's button sends.
+type steering struct {
+	Limit string `json:"limit"`
+	Shown string `json:"shown"` // the error that the user has read before choosing its remedy
+}
+
 func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 	number, action := transferNumber(r), r.PathValue("action")
-	f, err := body[form](r)
+	f, err := body[steering](r)
 	if err != nil {
 		return none, err
 	}
@@ -36,7 +42,7 @@ func (s *server) steer(r *http.Request) (none struct{}, _ error) {
 	case "remove":
 		s.transfers.findLeftovers()
 	}
-	return none, s.transfers.steer(number, action)
+	return none, s.transfers.steer(number, action, f.Shown)
 }
 
 func (ts *transfers) find(number int) (*transfer, error) {
@@ -58,7 +64,7 @@ func (ts *transfers) job(number int) (job, error) {
 }
 
 // steer stops, resumes, removes or abandons a transfer, or applies the remedy that its failure has offered.
-func (ts *transfers) steer(number int, action string) error {
+func (ts *transfers) steer(number int, action, shown string) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
 		switch {
@@ -69,6 +75,8 @@ func (ts *transfers) steer(number int, action string) error {
 			t.State = stopped
 		case action == "resume":
 			t.resume()
+		case t.offers(action) && shown != t.Problem.Error: // another tab has resumed it
+			err = fault.WithHint(fault.Usage.Errorf("that transfer has failed anew since you were asked"), "Nothing was done. Read its row, and choose again.")
 		case (action == overwrite || action == addBeside) && t.offers(action) && t.Job.Receive != nil:
 			r := *t.Job.Receive // a copy, since other goroutines may be reading the original
 			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true

@@ -54,12 +54,12 @@ func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
 			add(i)
 		}
 		want("running running queued queued queued")
-		if ts.steer(1, "remove") == nil {
+		if ts.steer(1, "remove", "") == nil {
 			t.Error("a running transfer was removed")
 		}
 		ends[0] <- nil
 		want("done running running queued queued")
-		must(ts.steer(2, "stop"))
+		must(ts.steer(2, "stop", ""))
 		want("done stopped running running queued")
 		add(1)
 		want("done queued running running queued")
@@ -99,7 +99,7 @@ func TestStopOutranksANewLimitThatIsUnderWay(t *testing.T) {
 		go ts.run(t.Context())
 		_, err = ts.add(job{Send: &sendJob{}}, transferView{Sending: true}, 0)
 		synctest.Wait()
-		err = errors.Join(err, ts.setLimit(1, 5), ts.steer(1, "stop"))
+		err = errors.Join(err, ts.setLimit(1, 5), ts.steer(1, "stop", ""))
 		close(ended)
 		if synctest.Wait(); err != nil || ts.list[0].State != stopped {
 			t.Errorf("it is %s, and the error is %v", ts.list[0].State, err)

@@ -14,7 +14,7 @@ import (
 
 func (p page) choose(r row, action string) row {
 	p.Helper()
-	call[struct{}](p, http.MethodPost, fmt.Sprint("transfers/", r.Number, "/", action), struct{}{})
+	call[struct{}](p, http.MethodPost, fmt.Sprint("transfers/", r.Number, "/", action), map[string]string{"shown": r.Problem.Error})
 	return p.over(r)
 }
 

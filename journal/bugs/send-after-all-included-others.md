@@ -1,7 +1,7 @@
 # "Send after all" also sent to people whom it had not named
 - Rows: new
-- Scripts: send-after-all-includes-whom-it-did-not-name
-- Tests: TestSendAfterAllIsOnlyForThoseWhomTheRowNamed
+- Scripts: send-after-all-includes-whom-it-did-not-name, second-tab-widens-send-after-all
+- Tests: TestSendAfterAllIsOnlyForThoseWhomTheRowNamed, TestAnotherTabDoesNotWidenSendAfterAll
 - State: mended
 - Cost: one more field in Go, `SendOptions.Despite`; a row that failed in an earlier release asks once more
 
@@ -11,4 +11,4 @@ The row now keeps whom its refusal named, and the send overrides only their revo
 
 We first meant to compare the names in the page, and then to set `Again`. But a correction has two checks, and the first refusal hides the second; `Again` also changes whom it inherits. So the sender compares them.
 
-The consent is for the row's last refusal. If another tab resumes the row while the dialog is open, that may be newer than the dialog's text.
+At first the consent was for the row's last refusal. If another tab resumed the row while the dialog was open, that named Bob too, and he got the files. Now the page sends back the error that it showed, and the server applies a remedy only to that error. "Replace them", "Add beside" and "Make a second delivery" had the same gap until the page's next update, and follow the same rule.

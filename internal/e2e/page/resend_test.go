@@ -300,3 +300,22 @@ func TestTheFormRefusesRecipientsThatNoDeliveryCanHave(t *testing.T) {
 	u.click("Transfers")
 	u.see("No transfers")
 }
+
+func TestAnotherTabDoesNotWidenSendAfterAll(t *testing.T) {
+	u := newUpload(t)
+	u.run("send", u.source, "--to", "bob,carol,dave")
+	first := u.only().Delivery
+	u.run("revoke", first, "--to", "carol")
+	u.click("New delivery")
+	u.click("carol")
+	u.fill("title", "Reel 2")
+	u.begin("")
+	u.seeIn(".problem", "have revoked carol", "Nothing was sent")
+	u.click("Send after all")
+	u.run("revoke", first, "--to", "bob")
+	eval[bool](u.tab, `import("/api.js").then(({ post }) => post("transfers/1/resume")).then(() => true)`)
+	u.seeIn(".problem", "bob")
+	u.click("Send to them")
+	u.seeIn("dialog", "has failed anew")
+	u.only()
+}

@@ -84,6 +84,7 @@ function stateBadge(t) {
 
 function tools(t) {
   const steer = (action, body) => post(`transfers/${t.number}/${action}`, body);
+  const remedy = () => steer(t.problem.remedy, { shown: t.problem.error });
   const act = (label, work, key = label, spec = ".small") => button(spec, label, single(async () => {
     try { await work(); } catch (error) { toast(error.message); }
   }), { "data-key": key, disabled: board.offline });
@@ -97,7 +98,7 @@ function tools(t) {
     content: h("p", "What has arrived stays in a hidden folder in ", h("bdi", t.place), ". Receiving into that folder again goes on from there."),
   });
   const despiteRevocation = () => ask({
-    title: "Send to someone whom you have revoked?", verb: "Send to them", tone: ".danger", submit: () => steer("revoked"),
+    title: "Send to someone whom you have revoked?", verb: "Send to them", tone: ".danger", submit: remedy,
     content: h("p", `${sentence(withNames(t.problem.error))}. The new delivery would be for them too.`),
   });
   const update = () => ask({ title: "Turn the earlier version into this one?", verb: "Update", submit: () => steer("update"), content: h("p", updates) });
@@ -106,10 +107,10 @@ function tools(t) {
   return [
     t.state === "done" && t.links > 0 && !t.since?.closed && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.later && !t.update && ["overwrite", "beside"].includes(t.problem?.remedy) && act("Update that copy", update),
-    isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
-    isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
+    isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", remedy),
+    isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", remedy),
     isIdle(t) && t.problem?.other && h("a.button.small", { href: `#/sent/${t.problem.other}` }, "Show that delivery"),
-    isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", () => steer("second")),
+    isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", remedy),
     isIdle(t) && t.problem?.remedy === "revoked" && act("Send after all", despiteRevocation),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     isEditable(t) && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
