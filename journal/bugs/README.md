@@ -73,7 +73,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | C11 | [A whole link was called mistyped, and some saved links were not read](link-beside-a-mention.md) | mended | none |
 | C12 (P14, P15, P16, and most of the smaller ones) | [The page dropped a warning, misnamed an ending and miscounted a part](page-small-false-words.md) | mended | none |
 | D1 | [A middle relay never stopped, once a relay that it spliced to had frozen](middle-relay-never-stops.md) | mended | none |
-| D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | partly: reruns end, and most corrections keep up with failing relays, but now and then one still lags | a synced write for each count that finds a borrowed lot short |
+| D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | mended | a synced write for each count that finds a borrowed lot short. A relay that copies such a lot also dials its silent holders |
 | D3 | [A busy gateway starved a latecomer](gateway-shares-turns-not-bytes.md) | mended | a caller who leaves a gateway or a middle relay wastes the rest of one turn, at most 18 kB |
 | D3 | [Two downloads shut everybody else out of a gateway](gateway-keeps-first-comers.md) | mended. A gateway with fewer than five connections for each member at work can't give everyone a quorum at the same moment | a full gateway closes connections of whoever has most, and what was under way on them is sent again. A transfer that it has refused keeps to fewer connections for ten minutes. Members together have at most 10,240 connections, not 12,288 |
 | D5 | [A proxy's limit on connections stopped a transfer, with a false hint](proxy-limits-connections.md) | mended, for proxies that answer a further request with an HTTP status below 500. One that answers 503 or hangs up still looks like a node that is down | a refused address costs one more request to the proxy. A transfer that has met the limit keeps to fewer connections for ten minutes |

@@ -1,9 +1,9 @@
 # A correction waited for its lender without end
 - Rows: D2 of the list at 9f0f77b
 - Scripts: correction-never-gives-up-its-loan, correction-lags-while-relays-keep-failing
-- Tests: TestRerunsShareTheWaitForBorrowedLots, TestBorrowingKeepsUpWithRelaysThatFreezeInTurn
-- State: partly: reruns end, and most corrections keep up with failing relays, but now and then one still lags
-- Cost: a synced write for each count that finds a borrowed lot short
+- Tests: TestRerunsShareTheWaitForBorrowedLots, TestACopyCanComeFromAHolderThatIsSilentNow, TestBorrowingKeepsUpWithRelaysThatFreezeInTurn
+- State: mended
+- Cost: a synced write for each count that finds a borrowed lot short. A relay that copies such a lot also dials its silent holders
 
 Found by a model that repeated a send with `--timeout 10m`. Each run began the wait of 18 minutes anew. The journal now keeps the time waited, and the number of failed loans. It keeps a duration and not a date, or a laptop that slept through the wait would upload everything for one missing copy.
 
@@ -40,6 +40,11 @@ After the handoff, the send tends the lender alone in the same way. It counts bo
 
 The whole sends beside those 16 took 2 to 10 s. A correction still waits for silent holders three times: before it reads, in its own roll call, and in the lender's count.
 
-## Still open
+## The copy that waited for one source
 
-TestBorrowingKeepsUpWithRelaysThatFreezeInTurn later failed once in CI, with about 27 s of fake time against its 21. The cause was not traced. The test now logs that as an expected failure, so nothing in CI guards this time until the assertion returns with a fix.
+TestBorrowingKeepsUpWithRelaysThatFreezeInTurn still missed its 21 s in 4 of 60 runs, and for a while only logged that.
+
+We first blamed the count, which never asked a silent holder again. Asking them in the background made it worse: over 70 starting times, 21 corrections took 21 s or more, where 3 had. But its traces showed one lot stuck while its holders were back.
+An order named only the holders that had just answered. Where two were silent and the third then froze, the copy waited for that third one. The send then outlasted its own receipts, and began its roll call again.
+
+An order now names the silent holders too, and we dropped the other change. The assertion is back as it was. In 70 runs of the test each correction took 8 s, and over the 70 starting times 6 to 18 s. TestACopyCanComeFromAHolderThatIsSilentNow fails without the fix.

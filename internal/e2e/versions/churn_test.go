@@ -286,9 +286,7 @@ func TestBorrowingKeepsUpWithRelaysThatFreezeInTurn(t *testing.T) {
 		time.Sleep(9 * time.Second)
 		began := time.Now()
 		v2 := s.send("--replaces", v1.id)
-		if took := time.Since(began); took >= 21*time.Second { // see journal/bugs/correction-waited-without-end.md
-			s.Logf("expected failure of an open bug: it took %s, in which six more relays have frozen", took)
-		}
+		equal(s, "it ends before six more relays have frozen", time.Since(began) < 21*time.Second, true)
 		stop()
 		equal(s, "its lender", v2.BorrowsFrom, v1.Delivery)
 		s.receive(s.bob, v2.id, s.TempDir())

@@ -134,13 +134,19 @@ func unguessable() *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
+// sourcesOf returns a lot's holders. The silent ones come last: they may be back when one that has answered fails.
 func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
 	for _, h := range held.Evidence.Shown {
-		if h.Lots.Has(lot) && len(sources) < wire.MaxPeers {
+		if h.Lots.Has(lot) {
 			sources = append(sources, h.Relay.Peer())
 		}
 	}
-	return sources
+	for id, lots := range held.Evidence.Unsure {
+		if relay, listed := held.Roster.Get(id); listed && lots.Has(lot) {
+			sources = append(sources, relay.Peer())
+		}
+	}
+	return sources[:min(len(sources), wire.MaxPeers)]
 }
 
 // place gives each relay its orders, and waits for no answer. A new placement replaces the relay's previous one, so
