@@ -20,8 +20,10 @@ func (s *Source) findMountPoints() {
 			s.mounts = append(s.mounts, folder)
 		}
 	}
-	for _, top := range s.tops() {
-		for folder := filepath.Dir(top); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+	seen := map[string]bool{}
+	for _, root := range s.Roots() {
+		for folder := filepath.Dir(root); folder != filepath.Dir(folder) && !seen[folder]; folder = filepath.Dir(folder) {
+			seen[folder] = true
 			note(folder)
 		}
 	}

@@ -1,0 +1,29 @@
+package source_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/files/source"
+)
+
+func TestTheDriveOfAFollowedFileIsKnown(t *testing.T) {
+	picks, drive := t.TempDir(), t.TempDir()
+	if err := unix.Mount("tmpfs", drive, "tmpfs", 0, ""); err != nil {
+		t.Skip("this test needs to mount a drive:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(drive, unix.MNT_DETACH) })
+	master := filepath.Join(drive, "film", "master.mov")
+	must(t, errors.Join(os.Mkdir(filepath.Dir(master), 0o755), os.WriteFile(master, []byte("cut"), 0o644), os.Symlink(master, filepath.Join(picks, "master.mov"))))
+	s, err := source.Scan(t.Context(), picks, source.Options{Symlinks: source.FollowSymlinks})
+	must(t, err)
+	t.Cleanup(func() { must(t, s.Close()) })
+	if got := s.MountPoints(); !slices.Contains(got, drive) {
+		t.Errorf("the mount points are %q, without %s", got, drive)
+	}
+}
