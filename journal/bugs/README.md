@@ -30,7 +30,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
 | A3 | [Relays whose hours ended together rested with a delivery's only copies](rest-with-the-only-copies.md) | mended | relays that work all day get more of the lots. A relay with hours may rest earlier. Admission computes up to 24 limits for each roster, and refuses more networks |
 | A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call |
-| A5 | [Removing a deputy brought her failed edit to life](removal-revives-a-failed-edit.md) | mended | `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. Overruling an edit restarts the keep period, and an overruled expiry is restated as the time that is left |
+| A5 | [Removing a deputy brought her failed edit to life](removal-revives-a-failed-edit.md) | mended | `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. An overruled expiry is restated as the time that is left |
 | A6 of the list at 9f0f77b | [Widening a correction left its borrowed data restricted](widen-left-borrowed-data.md) | mended | `widen` takes several deliveries, and refuses one of two live versions that share data. Record nodes of 9f0f77b refuse to widen an ended lender, and the command then says so. A few more reads for each `widen` |
 | A7 | [Withdrawing a deputy deleted the sender's delivery](withdrawn-deputys-link.md) | mended | such a delivery stays on the sender's quota until the link is revoked or the delivery expires |
 | A8 | [Data was deleted under a download that a lease should have covered](deleted-under-a-lease.md) | mended | data stays for up to 45 minutes after any download, however small the package. Each download signs one more statement. A quick part, or a quick second fetch, waits one more round trip |
@@ -196,7 +196,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new; caused by a fix | [After a rerun with other patterns, a correction denied having any](rerun-lost-the-patterns.md) | mended | none |
 | new | [Three events missed what had happened in between](events-missed-a-second-turn.md) | mended | one more look at the record after each download of a watch. A team that was revoked in steps gets one more event after the upgrade |
 | new | [An interrupted `relay drain` never told that the drain had ended](finished-drain-never-told.md) | mended | one more small file |
-| new; caused by a fix | [What a deputy's removal restated passed for a new decision](restatement-taken-for-a-decision.md) | partly: the leaks and the loss are mended, and smaller wrong answers remain | each restatement takes one more of a delivery's 4,000 revocations |
+| new; caused by a fix | [What a deputy's removal restated passed for a new decision](restatement-taken-for-a-decision.md) | partly: mended, but a recipient still sees a restated term as a change | each restatement takes one to three more of a delivery's 4,000 revocations |
 | new | [A team of one came back without its member](team-of-one-came-back-empty.md) | mended | one more statement in the revocation of a team of one |
 | new | [Going back deleted a file that the user had put back](going-back-deleted-a-restored-file.md) | partly: a folder that was updated at another path can still lose a restored file | a folder that can't be told from a later version may keep a cut file, which is named |
 | new | [The run that advised putting a folder back dropped its plan](advice-to-put-a-folder-back.md) | mended for an ended delivery whose folder's name is free | none |

@@ -3,7 +3,7 @@
 - Scripts: removal-revives-an-overridden-edit, removal-revives-a-failed-cancel
 - Tests: TestARemovalRevivesNoFailedEdit, TestACancelWithOneVoteEndsWithTheRemoval, TestARemovalNeitherFinishesNorHidesACancelThatMayHaveItsVotes, TestOverrulingATermKeepsTheDateOfExpiry, TestARemovalNeverMakesHerAdditionTheSendersOwn
 - State: mended
-- Cost: `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. Overruling an edit restarts the keep period, and an overruled expiry is restated as the time that is left
+- Cost: `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. An overruled expiry is restated as the time that is left
 
 A model that tested the record found it by reading, and aimed at it with a proxy. A deputy's `add` reached one node. While that node restarted, the sender's `revoke` exited 0. A later `deputy remove` gave the revoked person the files. With `expire` or `cancel`, undelivered data was deleted.
 

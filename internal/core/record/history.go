@@ -39,7 +39,7 @@ func (r *Record) Acts() (acts []Act, _ error) {
 		return nil, err
 	}
 	for _, it := range set.items() {
-		if it.kind() == kindTimestamp || it.kind() == kindRelease || it.kind() == kindExpiry || it.isBid() || r.tooLate(it) {
+		if it.kind() == kindTimestamp || it.kind() == kindRelease || it.kind() == kindExpiry || it.isBid() || r.tooLate(it) || r.idle[it.hash] {
 			continue
 		}
 		act := Act{Body: it.body, Hash: it.hash, Author: it.author, Seq: it.seq, Time: set.dateOf(it.hash)}

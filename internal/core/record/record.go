@@ -87,6 +87,9 @@ type Record struct {
 	revokedWhen map[int]time.Time     // their dates
 	edited      time.Time             // the last naming or revocation after the handoff, by the sender's clock
 	granted     time.Duration         // see [Record.Period]
+	termsSum    digest.Hash           // of the amendments that set a period, in their order
+	idle        map[digest.Hash]bool  // whether each of those only repeats the terms before it
+	marks       map[identity.ID]bool  // see [Record.MarkRestated]
 	census      census
 	lapsed      bool // see [ending]
 	timedOut    bool // see [ending]
@@ -111,6 +114,7 @@ type Recipient struct {
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
 	Revoked   bool // set even if the recipient is complete
+	Overruled bool // it is revoked only because a removal has undone its naming, which bars nobody
 	RevokedAt int  // Seq of the first revocation that holds, or 0
 	// Time is when the recipient got its state. For a receipt of format 2 it comes from the timestamps, and
 	// otherwise from the author's clock.
@@ -178,9 +182,10 @@ func (s *Set) foldOutline(items []*item) Record {
 	a := s.admitted
 	r := Record{
 		ID: s.id, Admitted: a, Sender: a.Sender, Expires: a.Expires, Keep: a.Keep, Holders: a.Holders, NextSeq: 1,
-		index: map[identity.ID]int{}, lastTerms: s.lastTerms(items),
+		index: map[identity.ID]int{}, idle: map[digest.Hash]bool{}, lastTerms: s.lastTerms(items),
 	}
 	restated := r.restatementsIn(items)
+	r.marks = restated.marks
 	for _, it := range items {
 		if it.kind() != kindOffer && (isProposed(it.kind()) || it.kind() == kindCancel) && !r.tooLate(it) {
 			r.foldSender(it, restated)
@@ -234,7 +239,10 @@ func (r *Record) foldSender(it *item, restated restatements) {
 		r.Terms = append(r.Terms, b)
 	case statement.Amendment:
 		if b.Expires != nil || b.Keep != nil {
-			r.TermsBy = r.deputyBehind(it)
+			r.termsSum = r.termsWith(it.hash)
+			if r.idle[it.hash] = restated.marks[identity.ID(r.termsSum)]; !r.idle[it.hash] {
+				r.TermsBy = r.deputyBehind(it)
+			}
 			r.Amended = restated.amended(r.Amended, it)
 		}
 		if !b.Holders.IsZero() {
@@ -302,11 +310,11 @@ func (r *Record) foldRevocation(it *item, decides bool) {
 		}
 		line := &r.Recipients[at]
 		if !line.Revoked { // a revocation that is repeated keeps its date
-			line.revoke(date)
-			line.RevokedAt, line.RevokedBy = it.seq, r.deputyBehind(it)
+			line.revoke(cmp.Or(date, line.issued))
+			line.RevokedAt, line.RevokedBy, line.Overruled = it.seq, r.deputyBehind(it), !decides
 		}
 		if decides {
-			line.restated = latest(line.restated, date)
+			line.restated, line.Overruled = latest(line.restated, date), false
 		}
 	}
 }

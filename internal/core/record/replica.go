@@ -84,6 +84,9 @@ func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 		if it.expires != nil || it.keep != nil {
 			rs.Termed = now
 		}
+		if certified && rs.Set.keepsPeriod(it) && old.head().allSigned() {
+			continue
+		}
 		switch it.kind() {
 		case kindCertificate:
 			if !certified {

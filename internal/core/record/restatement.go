@@ -11,7 +11,7 @@ import (
 )
 
 // A restatement repeats what is in effect, to outrank a removed deputy's unfinished edit. It counts like any statement
-// for who has access and how long the data stays. But it decides nothing: whoever asks when, how or whether
+// for who has access and which terms hold. But it decides nothing: whoever asks when, how or whether
 // somebody was added or revoked, or a term was set, gets the answer from before it.
 
 // markSeq is the Seq of a send's own namings, which no revocation of a person has. Commit 9f0f77b would count a
@@ -21,7 +21,35 @@ const markSeq = 1
 // MarkRestated returns the statement by which the sender says that m is a restatement. It revokes an id that is nobody's
 // key, so the record nodes and the readers of commit 9f0f77b accept it. No slice has it.
 func (r *Record) MarkRestated(m signed.Message) statement.Revoke {
-	return statement.Revoke{Delivery: r.ID, Seq: markSeq, Revoked: []identity.ID{restatementID(m.Hash())}}
+	return r.mark(restatementID(m.Hash()))
+}
+
+// MarkIdle is like [Record.MarkRestated], and says that the amendment m changes nothing if it follows exactly r's
+// amendments. If an overruled one gets onto the record, the mark no longer fits, and m shows as what undid it.
+func (r *Record) MarkIdle(m signed.Message) statement.Revoke {
+	return r.mark(identity.ID(r.termsWith(m.Hash())))
+}
+
+func (r *Record) termsWith(amendment digest.Hash) digest.Hash {
+	return digest.Sum("terms so far", r.termsSum[:], amendment[:])
+}
+
+func (r *Record) mark(id identity.ID) statement.Revoke {
+	return statement.Revoke{Delivery: r.ID, Seq: markSeq, Revoked: []identity.ID{id}}
+}
+
+func (r *Record) isMark(it *item) bool {
+	return it.kind() == kindRevoke && it.seq == markSeq && it.author == r.Sender
+}
+
+// keepsPeriod reports whether it is a mark or a restatement from which no reader counts a new Keep period. A restated
+// naming has its first date. Slices and commit 9f0f77b see no marks, so a revocation must have no date.
+func (s *Set) keepsPeriod(it *item) bool {
+	if it.kind() != kindRecipients && (it.kind() != kindRevoke || it.time != 0) {
+		return false
+	}
+	r := &s.frame().blank
+	return r.isMark(it) || r.marks[restatementID(it.hash)]
 }
 
 func restatementID(restatement digest.Hash) identity.ID {
@@ -39,7 +67,7 @@ type restatements struct {
 func (r *Record) restatementsIn(items []*item) restatements {
 	s := restatements{marks: map[identity.ID]bool{}, about: map[identity.ID][]*item{}}
 	for _, it := range items {
-		if it.kind() == kindRevoke && it.seq == markSeq && it.author == r.Sender {
+		if r.isMark(it) {
 			s.marks[it.parties()[0]] = true
 		}
 	}

@@ -23,7 +23,7 @@ func WholeTeam(team string) identity.ID { return identity.ID(digest.Sum("whole t
 func (r *Record) TeamRevoked(team string) (last int, _ time.Time) {
 	members, emptied := map[identity.ID]bool{}, 0
 	for _, line := range r.Recipients {
-		if line.Team != team {
+		if line.Team != team || line.Overruled {
 			continue
 		} else if !line.Revoked {
 			return 0, time.Time{}

@@ -71,10 +71,10 @@ func (n entry) addedAfter(revoked time.Time) bool {
 func (all Series) entries() (standing, revoked []entry) {
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			if line.Revoked {
-				revoked = append(revoked, entry{line, version})
-			} else {
+			if !line.Revoked {
 				standing = append(standing, entry{line, version})
+			} else if !line.Overruled {
+				revoked = append(revoked, entry{line, version})
 			}
 		}
 	}
@@ -256,7 +256,7 @@ func (all Series) barred(ignored ...revocation) (out Addressees) {
 // withTeam reports whether the person was revoked together with all that was left of a team.
 func (b bar) withTeam(name string) bool {
 	outlasts := func(other record.Recipient) bool {
-		return other.Team == name && (!other.Revoked || other.RevokedAt > b.RevokedAt)
+		return other.Team == name && !other.Overruled && (!other.Revoked || other.RevokedAt > b.RevokedAt)
 	}
 	return b.Team == name && b.ID == b.person && !b.in.RevokedAlone(b.ID) && !slices.ContainsFunc(b.in.Recipients, outlasts)
 }

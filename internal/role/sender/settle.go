@@ -84,12 +84,14 @@ func (e Editor) restate(ctx context.Context, known *record.Record, attachments [
 	return e.propose(ctx, known.ID, marked, attachments)
 }
 
-// restateRevocation keeps out keys that are revoked or not named.
+// restateRevocation keeps out keys that are revoked or not named. It has no date, which would restart the Keep period.
 func (e Editor) restateRevocation(ctx context.Context, known *record.Record, seq int, keys []identity.ID) error {
 	var revocations []signed.Message
-	now := e.now(ctx)
+	if _, named := known.Line(keys[0]); named && known.OnePerson(keys) {
+		keys = append(slices.Clip(keys), record.WholeTeam("")) // or commit 9f0f77b would call that person revoked alone
+	}
 	for revoked := range apart(known.Admitted, keys) {
-		revocations = append(revocations, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Time: now.UnixMilli(), Revoked: revoked}))
+		revocations = append(revocations, sign(e, statement.Revoke{Delivery: known.ID, Seq: seq, Revoked: revoked}))
 	}
 	return e.restate(ctx, known, nil, revocations...)
 }
@@ -130,5 +132,6 @@ func (e Editor) restateTerms(ctx context.Context, known *record.Record, stakes r
 		}
 		terms.Expires = new(max(known.ExpiresAt.Sub(now), 0).Truncate(time.Second) + time.Second)
 	}
-	return e.restate(ctx, known, nil, sign(e, terms))
+	m := sign(e, terms)
+	return e.propose(ctx, known.ID, []signed.Message{sign(e, known.MarkIdle(m)), sign(e, known.MarkRestated(m)), m}, nil)
 }
