@@ -260,6 +260,9 @@ func eventIn(m notify.Message) (Event, error) {
 	if line.Path != nil {
 		line.Event.Path = line.Exact()
 	}
+	if line.Size != nil {
+		line.Bytes = *line.Size
+	}
 	return line.Event, err
 }
 
