@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/fault"
@@ -21,12 +22,15 @@ type Folder struct {
 	lock
 	timeout time.Duration // 0 or less is for ever
 	turn    chan struct{}
+
+	seen     os.FileInfo // what was last at its path, or nil
+	replaced atomic.Bool // another folder has appeared there, as when a drive is mounted
 }
 
 // OpenFolder locks dir against other watches. The caller closes it.
 func OpenFolder(ctx context.Context, dir string, timeout time.Duration, warn func(string)) (*Folder, error) {
-	f := &Folder{lock{dir: dir, warn: warn}, timeout, make(chan struct{}, 1)}
-	_, err := f.use(ctx, func() (string, error) { return "", f.hold() })
+	f := &Folder{lock: lock{dir: dir, warn: warn}, timeout: timeout, turn: make(chan struct{}, 1)}
+	_, err := f.use(ctx, func() (string, error) { f.notice(); return "", f.hold() })
 	return f, err
 }
 
@@ -63,6 +67,22 @@ func (f *Folder) use(ctx context.Context, work func() (string, error)) (string, 
 	return path, err
 }
 
+// notice notes which folder is at the path now. The caller has the turn.
+func (f *Folder) notice() {
+	now, err := os.Stat(f.dir)
+	if err == nil && !os.SameFile(f.seen, now) {
+		f.replaced.Store(true)
+	}
+	f.seen = now
+}
+
+// follow notices replacements until ctx ends. It runs beside the looks, which a hung share must not hold up.
+func (f *Folder) follow(ctx context.Context, every time.Duration) {
+	for wait.Sleep(ctx, every) == nil {
+		_, _ = f.use(ctx, func() (string, error) { f.notice(); return "", nil })
+	}
+}
+
 // enter returns the place of a delivery that is to be fetched. It does not make the
 // folder again, which could fill the disk under a lost mount.
 func (f *Folder) enter(ctx context.Context, s account.Status, label string) (string, error) {
@@ -92,6 +112,7 @@ func (f *Folder) placeOf(s account.Status, label string) (string, error) {
 // tidy with the delivery's place, unless that is nil, and then removes the place if it is empty.
 func (f *Folder) find(ctx context.Context, s account.Status, label, name string, tidy func(place string) error) (string, error) {
 	return f.use(ctx, func() (string, error) {
+		f.notice()
 		place, err := f.placeOf(s, label)
 		if err != nil {
 			return "", err

@@ -2,11 +2,18 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/home"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/role/account"
 )
 
@@ -36,4 +43,41 @@ func TestDeliveriesWhoseShortIDsAreAlikeShareNoFolder(t *testing.T) {
 	if len(places) != 2 {
 		t.Errorf("they go into %v", places)
 	}
+}
+
+func TestPartialDataGoesWhenItsDriveReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		dir, warn := t.TempDir(), func(text string) { t.Error(text) }
+		folder, err := OpenFolder(ctx, dir, 0, warn)
+		treetest.Must(t, err)
+		defer folder.Close()
+		go folder.follow(ctx, time.Second)
+		e := &entry{}
+		e.status.Standing, e.status.Cancelled = record.Cancelled, true
+		history := account.History{account.Event{Kind: Arrived, Status: e.status}.ID()}
+		w := &watch{entries: map[delivery.ID]*entry{{}: e}, Config: Config{
+			Account: &account.Account{Home: &home.Home{Dir: t.TempDir()}}, Folder: folder,
+			Elsewhere: func() []map[string][]string { return nil },
+			History:   func(delivery.ID) account.History { return history },
+			Tell:      func(e Event) error { history = append(history, e.ID()); return nil },
+			Name:      func(delivery.ID) string { return "reel" },
+			Discard:   func(_ delivery.ID, place string) error { return os.RemoveAll(filepath.Join(place, "partial")) },
+		}}
+		look := func() {
+			time.Sleep(1700 * time.Millisecond)
+			if w.unsettle(); !e.settled {
+				treetest.Must(t, w.end(ctx, e))
+			}
+		}
+		place, err := folder.enter(ctx, e.status, w.label(e.status.Delivery))
+		treetest.Must(t, errors.Join(err, os.MkdirAll(filepath.Join(place, "partial"), 0o700), os.Rename(dir, dir+"-away"), os.Mkdir(dir, 0o700)))
+		look()
+		treetest.Must(t, errors.Join(os.Remove(dir), os.Rename(dir+"-away", dir)))
+		look()
+		if _, err := os.Stat(place); err == nil || !e.settled || len(history) != 2 {
+			t.Errorf("its place gives %v, settled is %t, and the events are %v", err, e.settled, history)
+		}
+	})
 }

@@ -120,6 +120,7 @@ func Run(ctx context.Context, config Config) error {
 	if w.inherited = w.outagesElsewhere(); w.Once {
 		return w.once(ctx)
 	}
+	go w.Folder.follow(ctx, w.Every)
 	looks, outcomes := time.NewTimer(0), make(chan outcome, 1)
 	defer looks.Stop()
 	for {
@@ -130,6 +131,7 @@ func Run(ctx context.Context, config Config) error {
 			}
 			return timeout(ctx)
 		case <-looks.C:
+			w.unsettle()
 			w.note(ctx, w.look(ctx))
 			looks.Reset(w.Every)
 		case <-w.nextTry():
@@ -146,6 +148,19 @@ func Run(ctx context.Context, config Config) error {
 		w.fetching = next
 		w.line(ctx, due)
 		go func() { outcomes <- w.fetch(ctx, next, status, label) }()
+	}
+}
+
+// unsettle has the next look end the unreceived deliveries again if the folder has been replaced. Their partial data
+// may be on a drive that was away when they ended.
+func (w *watch) unsettle() {
+	if !w.Folder.replaced.Swap(false) {
+		return
+	}
+	for _, e := range w.entries {
+		if w.told(e.status, Arrived) && !w.told(e.status, Received) {
+			e.settled = false
+		}
 	}
 }
 
