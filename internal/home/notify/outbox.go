@@ -137,7 +137,8 @@ func (o *Outbox) load(hooks []Hook, owner string) error {
 		return err
 	}
 	o.posted, o.last = historiesOf(entries), lastNumber(entries)
-	for _, hook := range hooks {
+	var newcomers []*queue
+	for i, hook := range hooks {
 		at, err := o.takeTurn(hook, owner)
 		if err != nil {
 			return err
@@ -147,6 +148,12 @@ func (o *Outbox) load(hooks []Hook, owner string) error {
 		}
 		o.queues = append(o.queues, &queue{Hook: hook, wake: wait.NewSignal(), letters: at.waiting(hook.Kind(), entries), through: at.Through, moved: true})
 		o.last = max(o.last, at.Through) // the log may be an older copy
+		if at.isNewTo(hook) {
+			newcomers = append(newcomers, o.queues[i])
+		}
+	}
+	for _, q := range newcomers {
+		o.catchUp(q, owner, entries)
 	}
 	o.saveOrWarn() // a cursor is what tells later runs of its hook
 	o.warnOfStranded(entries)

@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/home/eventlog"
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/system/progress"
 )
 
@@ -38,6 +41,42 @@ func TestInheritedEventsTakeTheirPlaceByAge(t *testing.T) {
 		err := o.Drain(t.Context())
 		if o.Close(); err != nil || !slices.Equal(told, []string{"a", "b", "c", "d"}) {
 			t.Errorf("the %s outbox tells %v, %v", heir, told, err)
+		}
+	}
+}
+
+func TestAMovedHookHearsOfATryInItsNewFolder(t *testing.T) {
+	// A run is its folder, its hook, which is also its owner, and the events that it posts.
+	for runs, want := range map[string]string{
+		"old hook a, new none b c, new hook d, new hook":          "a b c d",
+		"old hook, new other a, new none b, new hook c, new hook": "a b c",
+		"old hook, new none a, old hook a, new none b, new hook":  "a b",
+		"old hook, new hook a, new other b, new hook, new hook":   "a b",
+		"old other, new none a, new hook b":                       "b",
+		"new none a, old hook, new hook b":                        "b",
+		"old none, new none a, old hook, new hook b":              "b",
+	} {
+		all, log := t.TempDir(), eventlog.Log{Dir: t.TempDir()}
+		var told []string
+		hooks := map[string][]Hook{
+			"hook":  {aimed{fake{"command", func(m Message) error { told = append(told, m.ID); return nil }}, "hook"}},
+			"other": {aimed{fake{"command", func(Message) error { return nil }}, "other"}},
+		}
+		for run := range strings.SplitSeq(runs, ",") {
+			words := strings.Fields(run)
+			dir := filepath.Join(all, words[0])
+			treetest.Must(t, os.MkdirAll(dir, 0o700))
+			o, err := OpenAsHeir(t.Context(), log, dir, "a test", words[1], progress.New(func(string) {}), nil, hooks[words[1]]...)
+			treetest.Must(t, err)
+			for _, id := range words[2:] {
+				o.Post(Message{ID: id, Body: []byte("{}")})
+			}
+			treetest.Must(t, o.Drain(t.Context()))
+			o.Close()
+			time.Sleep(20 * time.Millisecond) // files' times are coarse
+		}
+		if got := strings.Join(told, " "); got != want {
+			t.Errorf("after %q the hook has heard %q, want %q", runs, got, want)
 		}
 	}
 }
