@@ -200,12 +200,12 @@ func (w *watch) tell(s account.Status, e Event, kind account.EventKind) error {
 	if !news {
 		return nil
 	}
-	if undoneBy[kind] != nil { // the same hooks may know its id from another folder
+	if undoneBy[kind] != nil || kind == Received { // the same hooks may know its id from another folder
 		var all account.History
 		for _, histories := range w.Elsewhere() {
 			all = append(all, histories[s.Delivery.String()]...)
 		}
-		if again, news := newsIn(append(all, w.History(s.Delivery)...), s, e, kind); news {
+		if again, news := newsIn(append(all, w.History(s.Delivery)...), s, e, kind); news || kind == Received { // each folder gets a copy of its own
 			here = again
 		}
 	}

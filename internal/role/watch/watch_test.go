@@ -35,3 +35,23 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestEachFolderReceivesUnderAnIDOfItsOwn(t *testing.T) {
+	var s account.Status
+	var folders []map[string][]string
+	ids := map[string]bool{}
+	for range 3 {
+		var here account.History
+		w := &watch{Config: Config{
+			Elsewhere: func() []map[string][]string { return folders },
+			History:   func(delivery.ID) account.History { return here },
+			Tell:      func(e Event) error { here = append(here, e.ID()); return nil },
+		}}
+		for range 2 {
+			if err := w.tell(s, Event{}, Received); err != nil || len(here) != 1 || ids[here[0]] {
+				t.Fatalf("after %v it tells %v, %v", ids, here, err)
+			}
+		}
+		ids[here[0]], folders = true, append(folders, map[string][]string{s.Delivery.String(): here})
+	}
+}
