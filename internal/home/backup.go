@@ -91,14 +91,14 @@ func Restore(dir string, backup io.Reader, passphrase string) (*Home, error) {
 	}
 	defer unlock()
 	if _, err := os.Lstat(h.path(membershipFile)); err == nil {
-		return nil, h.occupied()
+		if err := h.restoreKey(plain); err != nil {
+			return nil, err
+		}
+		return Peek(dir)
 	}
-	membership, err := h.unpack(tar.NewReader(plain))
+	membership, err := unpackWhole(plain, h.restoreFile)
 	if err != nil {
 		return nil, err
-	}
-	if _, err := io.Copy(io.Discard, plain); err != nil || membership == nil {
-		return nil, errDamagedBackup
 	}
 	if err := syncUpwards(h.Disk, dir); err != nil {
 		return nil, fault.Local.Wrap(err)
@@ -115,8 +115,46 @@ func (h *Home) occupied() error {
 	return fault.WithHint(fault.Local.Errorf("%s already holds a key, which is never replaced", h.Dir), "set "+Variable+" to another folder")
 }
 
+// restoreKey gives a joined home its lost key back. The home's other files stay, since they are newer than the backup's.
+func (h *Home) restoreKey(plain io.Reader) error {
+	if _, err := os.Lstat(h.path(keyFile)); !errors.Is(err, fs.ErrNotExist) {
+		return h.occupied()
+	}
+	own, err := disk.ReadFile(h.path(membershipFile))
+	if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	var key []byte
+	membership, err := unpackWhole(plain, func(name string, data []byte) error {
+		if name == keyFile {
+			key = data
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case key == nil:
+		return errDamagedBackup
+	case !bytes.Equal(own, membership):
+		return fault.WithHint(fault.Local.Errorf("%s has lost its key, but its %s is not this backup's", h.Dir, membershipFile), "set "+Variable+" to another folder")
+	}
+	return h.restoreFile(keyFile, key)
+}
+
+// unpackWhole is like [unpack], and also checks that the backup is complete.
+func unpackWhole(plain io.Reader, store func(name string, data []byte) error) (membership []byte, err error) {
+	if membership, err = unpack(tar.NewReader(plain), store); err != nil {
+		return nil, err
+	}
+	if _, err := io.Copy(io.Discard, plain); err != nil || membership == nil {
+		return nil, errDamagedBackup
+	}
+	return membership, nil
+}
+
 // unpack stores the files of a backup, except the membership, which it returns.
-func (h *Home) unpack(archive *tar.Reader) (membership []byte, err error) {
+func unpack(archive *tar.Reader, store func(name string, data []byte) error) (membership []byte, err error) {
 	if first, err := archive.Next(); err != nil {
 		return nil, errDamagedBackup
 	} else if first.Name != backupMark {
@@ -135,7 +173,7 @@ func (h *Home) unpack(archive *tar.Reader) (membership []byte, err error) {
 		}
 		if file.Name == membershipFile {
 			membership = data
-		} else if err := h.restoreFile(file.Name, data); err != nil {
+		} else if err := store(file.Name, data); err != nil {
 			return nil, err
 		}
 	}

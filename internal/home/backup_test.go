@@ -71,10 +71,28 @@ func TestABackupHasADeliverysNotesAndNoFolderBesideThem(t *testing.T) {
 	}
 	plain, err := decrypt(&backup, "words")
 	if err == nil {
-		_, err = restored.unpack(tar.NewReader(plain))
+		_, err = unpack(tar.NewReader(plain), restored.restoreFile)
 	}
 	places = restored.Places("received", "id")
 	if used, arrived := places.Folders(), places.Arrivals().Folders(); err != nil || !slices.Equal(used, []string{begun}) || !slices.Equal(arrived, []string{finished}) {
 		t.Errorf("the restore gives %v, the places %q and the arrivals %q", err, used, arrived)
+	}
+}
+
+func TestAHomeThatHasLostItsKeyGetsOnlyItsOwnKeyBack(t *testing.T) {
+	for membership, own := range map[string]bool{"": true, "another's": false} {
+		h := &Home{Dir: t.TempDir()}
+		if err := errors.Join(os.WriteFile(h.path(membershipFile), []byte(membership), privateFile),
+			os.WriteFile(h.path(contactsFile), []byte("newer"), privateFile)); err != nil {
+			t.Fatal(err)
+		}
+		whole := backupOf(t, backupMark, keyFile, contactsFile, membershipFile)
+		for _, backup := range [][]byte{whole[:len(whole)-1], whole} {
+			_, err := Restore(h.Dir, bytes.NewReader(backup), "words")
+			_, missing := os.Stat(h.path(keyFile))
+			if contacts, _ := os.ReadFile(h.path(contactsFile)); (missing == nil) != (own && len(backup) == len(whole)) || string(contacts) != "newer" {
+				t.Errorf("with the membership %q it gives %v, the key %v and the contacts %q", membership, err, missing, contacts)
+			}
+		}
 	}
 }
