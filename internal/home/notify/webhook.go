@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
@@ -69,6 +71,8 @@ func (webhook) Kind() string { return "webhook" }
 func (w webhook) Tell(ctx context.Context, m Message) error {
 	ctx, cancel := context.WithTimeout(ctx, firstTimeout<<min(w.timeouts.Load(), mostDoublings))
 	defer cancel()
+	var used atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { used.Store(&got.Conn) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url.String(), bytes.NewReader(m.Body))
 	if err != nil {
 		return err
@@ -86,6 +90,9 @@ func (w webhook) Tell(ctx context.Context, m Message) error {
 	if err != nil {
 		if ctx.Err() != nil {
 			w.timeouts.Add(1)
+			if conn := used.Load(); conn != nil { // HTTP/2 would use it again, though it may be dead
+				_ = (*conn).Close()
+			}
 		}
 		return fault.Later.Errorf("%s: %w", w.url.Host, err)
 	}

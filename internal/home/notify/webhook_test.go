@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"baton/internal/core/fault"
@@ -40,4 +42,32 @@ func TestAWebhookIsSignedAsTheStandardSays(t *testing.T) {
 			t.Errorf("the secret %q gives %v", bad, err)
 		}
 	}
+}
+
+func TestAWebhookLeavesAConnectionThatGaveNoAnswer(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var hung atomic.Pointer[string]
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if hung.CompareAndSwap(nil, &r.RemoteAddr) {
+			giveUp()
+			<-r.Context().Done()
+		} else if *hung.Load() == r.RemoteAddr {
+			t.Error("the retry uses the same connection")
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	hook, err := Webhook(server.URL, "")
+	treetest.Must(t, err)
+	w, _ := hook.(webhook)
+	w.transport = server.Client().Transport
+	if err = w.Tell(ctx, Message{}); !fault.Later.Has(err) {
+		t.Fatalf("no answer gives %v", err)
+	}
+	for try := 0; err != nil && try < 3; try++ {
+		err = w.Tell(t.Context(), Message{})
+	}
+	treetest.Must(t, err)
 }
