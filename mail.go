@@ -20,6 +20,8 @@ type Mail struct {
 	Server   string
 	Password string      // of USER
 	Events   []EventKind // the kinds of events to mail; empty means all
+	// CurrentPassword, if not nil, is asked before each mail, so that the password can change. "" stands for Password.
+	CurrentPassword func() string
 }
 
 var hookEvents = []EventKind{
@@ -39,7 +41,7 @@ func (m Mail) hook() (notify.Hook, error) {
 			return nil, fault.WithHint(fault.Usage.Errorf("there is no event %q to mail", kind), "the events are "+strings.Trim(fmt.Sprint(hookEvents), "[]"))
 		}
 	}
-	return notify.Mail(notify.MailOptions{To: m.To, From: m.From, Server: m.Server, Password: m.Password, Compose: m.compose})
+	return notify.Mail(notify.MailOptions{To: m.To, From: m.From, Server: m.Server, Password: m.Password, CurrentPassword: m.CurrentPassword, Compose: m.compose})
 }
 
 func (m Mail) compose(message notify.Message) (subject, text string, _ error) {

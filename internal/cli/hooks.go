@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,16 @@ func (h *hookFlags) read(cmd *cobra.Command) (err error) {
 	if h.hooks.WebhookSecret, err = readSecret(h.secretFile); err == nil {
 		h.hooks.Mail.Password, err = readSecret(h.passwordFile)
 	}
+	h.hooks.Mail.CurrentPassword = h.currentPassword
 	return err
+}
+
+// currentPassword reads the password's file again. It returns "" if that fails, and for a pipe, which can be read only once.
+func (h *hookFlags) currentPassword() (password string) {
+	if info, err := os.Stat(h.passwordFile); err == nil && info.Mode().IsRegular() {
+		password, _ = readSecret(h.passwordFile)
+	}
+	return password
 }
 
 // readSecret reads a secret from file. It returns "" if no file is named.

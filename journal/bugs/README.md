@@ -22,6 +22,8 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | partly: she still exits 1 if her revocation could not reach an unfinished correction, or if the removal never ends | a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end |
 | new | [A middle relay with a small monthly limit passes almost nothing on](monthly-limit-chokes-a-middle-relay.md) | mended | downloads through it can spend two days' share of its month at once, and it then takes no lots for up to two days |
 | new | [Keepers ordered needless repairs after a relay had lost the same lots twice](orders-go-on-after-an-old-disk.md) | mended | none |
+| new | [A running watch kept a refused password](running-watch-keeps-a-refused-password.md) | mended | one more field in Go, `Mail.CurrentPassword`; the file is read for each mail |
+| new | [A mail server's cut answer counted as a refused password](cut-answer-counts-as-a-refused-password.md) | mended | none |
 | new | [A webhook was retried on a dead connection](webhook-retries-on-a-dead-connection.md) | mended | a new connection after each timeout |
 | new | [`key restore` said that a lost key was there](restore-says-a-lost-key-is-there.md) | mended | none |
 | new | [A second folder's `received` had the first one's id](second-received-has-the-first-ones-id.md) | mended | each `received` reads the log once for each other folder of the same watch |

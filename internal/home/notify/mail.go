@@ -11,6 +11,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +30,8 @@ type MailOptions struct {
 	From     string // "" is the first of To
 	Server   string // smtp://[USER@]HOST[:PORT] or smtps://[USER@]HOST[:PORT]
 	Password string
+	// CurrentPassword, if not nil, is asked before each mail. "" stands for Password.
+	CurrentPassword func() string
 	// Compose returns a message's mail, or no subject if it is not to be mailed.
 	Compose func(Message) (subject, text string, _ error)
 }
@@ -122,6 +125,20 @@ func isPassing(err error) bool {
 	if refusal, is := errors.AsType[*textproto.Error](err); is {
 		return refusal.Code/100 != 5
 	}
+	if code := cutCode(err); code != "" {
+		return len(code) < len("250") // a server may always send a whole code with no text, and waiting does not mend that
+	}
 	_, ofNetwork := errors.AsType[net.Error](err)
 	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+var shortAnswer = regexp.MustCompile(`^short response: "?([234]\d*)"?$`)
+
+// cutCode returns the digits of an answer that ended within its code or right after it, unless they begin a permanent refusal.
+func cutCode(err error) string {
+	garbled, _ := errors.AsType[textproto.ProtocolError](err)
+	if match := shortAnswer.FindStringSubmatch(string(garbled)); match != nil {
+		return match[1]
+	}
+	return ""
 }

@@ -31,6 +31,9 @@ const (
 
 // send hands one mail to the server. notes is as in [Message].
 func (h mailer) send(ctx context.Context, msg *mail.Msg, notes string) error {
+	if h.CurrentPassword != nil {
+		h.Password = cmp.Or(h.CurrentPassword(), h.Password)
+	}
 	last := h.lastRefusal(notes)
 	if left := loginPause - time.Since(last.Time).Abs(); left > 0 {
 		return fmt.Errorf("it has refused the password (%s), which is not tried again for %s, so that the account is not locked", last.Answer, left.Round(time.Second))
@@ -43,8 +46,8 @@ func (h mailer) send(ctx context.Context, msg *mail.Msg, notes string) error {
 	}
 	if h.Password != "" {
 		if err := client.Auth(h.login(client)); err != nil {
-			if !isPassing(err) {
-				h.noteRefusal(notes, loginRefusal{time.Now(), err.Error()})
+			if !isPassing(err) && cutCode(err) == "" {
+				h.noteRefusal(notes, loginRefusal{time.Now(), err.Error(), h.Password})
 			}
 			return fmt.Errorf("sign in: %w", err)
 		}
@@ -158,13 +161,15 @@ func (h mailer) refusalFile(notes string) string {
 type loginRefusal struct {
 	Time   time.Time
 	Answer string
+
+	password string // never stored
 }
 
 func (h mailer) lastRefusal(notes string) (last loginRefusal) {
 	if noted, err := disk.ReadFile(h.refusalFile(notes)); err == nil {
 		_ = json.Unmarshal(noted, &last) // a damaged note costs one more try
 	}
-	if own := h.refused.Load(); own != nil && own.Time.After(last.Time) {
+	if own := h.refused.Load(); own != nil && own.password == h.Password && own.Time.After(last.Time) {
 		return *own
 	}
 	return last

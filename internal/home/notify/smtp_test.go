@@ -3,6 +3,7 @@ package notify
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"net"
 	"net/textproto"
@@ -14,7 +15,8 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-// A scriptedServer answers each command by its first word, and with 250 by default. It hangs up after a 550.
+// A scriptedServer answers each command by its first word, and with 250 by default. It hangs up after a 550,
+// and within an answer that has no more than a code.
 type scriptedServer struct {
 	addr  string
 	mu    sync.Mutex
@@ -51,6 +53,11 @@ func (s *scriptedServer) serve(conn *textproto.Conn, answers map[string]string) 
 		s.heard += line + "\n"
 		s.mu.Unlock()
 		answer = cmp.Or(answers[verb], usual[verb], "250 ok")
+		if len(answer) <= len("250") {
+			_, _ = conn.W.WriteString(answer)
+			_ = conn.W.Flush()
+			return
+		}
 	}
 }
 
@@ -113,5 +120,33 @@ func TestASubjectStaysText(t *testing.T) {
 	treetest.Must(t, s.mailer(t, "right", "Reel =?utf-8?q?=0A?=").Tell(t.Context(), Message{notes: t.TempDir()}))
 	if s.count("Subject: Reel") != 1 || s.count("=?") > 0 {
 		t.Error("the subject is missing, or has an encoded word")
+	}
+}
+
+func TestACutAnswerIsJudgedByItsFirstDigit(t *testing.T) {
+	for answer, want := range map[string]int{"2": 2, "23": 2, "235": 2, "45": 2, "53": 1, "535": 1} {
+		s, m := startScripted(t, map[string]string{"AUTH": answer}), Message{notes: t.TempDir()}
+		for range 2 {
+			if err := s.mailer(t, "right", "Reel").Tell(t.Context(), m); err == nil || fault.Later.Has(err) != (want == 2 && answer != "235") {
+				t.Errorf("%q gives %v", answer, err)
+			}
+		}
+		if logins := s.count("AUTH"); logins != want {
+			t.Errorf("%q leads to %d logins, want %d", answer, logins, want)
+		}
+	}
+}
+
+func TestARunningHookTriesAChangedPassword(t *testing.T) {
+	s, m := startScripted(t, map[string]string{"AUTH": "535 wrong"}), Message{notes: t.TempDir()}
+	h := s.mailer(t, "old", "Reel")
+	for _, password := range []string{"old", "", "new", "new", "old"} {
+		h.CurrentPassword = func() string { return password }
+		if err := h.Tell(t.Context(), m); !errors.Is(err, errRetryable) {
+			t.Errorf("it gives %v", err)
+		}
+	}
+	if logins := s.count("AUTH"); logins != 2 || s.count(base64.StdEncoding.EncodeToString([]byte("\x00desk\x00new"))) != 1 {
+		t.Errorf("%d logins, want one with each password", logins)
 	}
 }
