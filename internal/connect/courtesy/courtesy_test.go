@@ -76,3 +76,29 @@ func TestRepairKeepsItsPartOfALineThatRecipientsFill(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstsOfAFullLineCostRepairNothing(t *testing.T) {
+	const line, steps = 1e7, 1000
+	g := newGovernor(line)
+	var rate, sum float64
+	for i := range steps {
+		taken := line * []float64{0.7, 1.2}[i/rateSteps%2] // by the sockets
+		rate = g.step(busyPace, rates{rate, taken - rate}, 100*time.Millisecond, busyPace)
+		sum += rate
+	}
+	if got := sum / steps / line; got < 0.7 || got > mostShare {
+		t.Errorf("repair gets %.2f of the line", got)
+	}
+}
+
+func TestRepairThatFillsTheLineAloneGivesWayAtOnce(t *testing.T) {
+	const line = 1e7
+	g := newGovernor(line)
+	lately := rates{g.rate, line / 100}
+	for range 1000 {
+		g.step(busyPace, lately, 0, busyPace)
+	}
+	if rate := g.step(busyPace, lately, time.Second, busyPace); rate > line/2 {
+		t.Errorf("behind the household's queue it keeps %.2f of the line", rate/line)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	// Repair always keeps 1/leastPart of the declared uplink, or another download in the house would stop it for
 	// hours.
 	leastPart = 16
+	// Sockets take bytes in bursts, so it takes an average over this long to tell whether the relay fills its line.
+	averaged = 2 * time.Second
 )
 
 // A governor finds the rate that one direction of the line has to spare. When it sees a queue it cuts the rate. It
@@ -30,6 +32,7 @@ type governor struct {
 	trough               float64       // the rate after that cut, as a share of summit
 	pressed              time.Duration // how long since then the rate has held the traffic back
 	deaf                 time.Duration // how much longer the probes show the queue from before the cut
+	usual                rates         // see [averaged]
 }
 
 func newGovernor(declared float64) governor {
@@ -39,9 +42,15 @@ func newGovernor(declared float64) governor {
 // rates are what a relay has lately moved in one direction, in bytes a second.
 type rates struct{ repair, other float64 }
 
+func (r *rates) approach(to rates, part float64) {
+	r.repair += (to.repair - r.repair) * part
+	r.other += (to.other - r.other) * part
+}
+
 // step returns the rate for repair, given the queue that the probes met. lag is how long a
 // change takes to show in them.
 func (g *governor) step(elapsed time.Duration, lately rates, queue, lag time.Duration) float64 {
+	g.usual.approach(lately, min(1, elapsed.Seconds()/averaged.Seconds()))
 	moved := lately.repair
 	switch g.deaf -= elapsed; {
 	case queue > crowded && g.deaf <= 0 && moved > g.floor:
@@ -58,8 +67,8 @@ func (g *governor) step(elapsed time.Duration, lately rates, queue, lag time.Dur
 // least returns the rate that repair keeps whatever the queue: a third of what the relay moves. While that traffic
 // fills the line by itself, repair keeps its whole part, since what it gave up would only go to recipients.
 func (g *governor) least(lately rates) float64 {
-	if own, weight := lately.repair+lately.other, share.Routine.Weight(); own >= g.ceiling {
-		return max(lately.other/2, min(own*weight/(weight+1), g.ceiling))
+	if g.usual.repair+g.usual.other >= g.ceiling {
+		return max(lately.other/2, min(g.usual.other*share.Routine.Weight(), g.ceiling))
 	}
 	return lately.other / 2
 }

@@ -65,6 +65,15 @@ func newOutlet() outlet {
 // saturated reports whether turns have lately used up the uplink's declared rate.
 func (o *outlet) saturated(now time.Time) bool { return now.Sub(o.full) < tuning.Spread }
 
+// repairDelay returns how much lost time repair may make up for. On a full uplink it waits behind users' turns, which
+// are far longer than its own. If its pace forgot those waits, users would get that time too.
+func (o *outlet) repairDelay(now time.Time) time.Duration {
+	if o.saturated(now) {
+		return connTurns * tuning.Turn
+	}
+	return tuning.PaceStep
+}
+
 // A claimKey is a recipient, or one volunteer's relays at one priority.
 type claimKey struct {
 	account   share.Account
@@ -244,7 +253,7 @@ func (m *Machine) Repaired() (up, down int64) { return m.outlet.repair.Total, m.
 func (m *Machine) pay(k *claim, bytes int) {
 	o := &m.outlet
 	if k.priority.Repairs() {
-		o.repair.Pay(m.now, bytes)
+		o.repair.PayLate(m.now, bytes, o.repairDelay(m.now))
 	}
 	if o.carried += bytes; !o.paidUntil.After(m.now) {
 		o.clock = max(o.clock, k.service)

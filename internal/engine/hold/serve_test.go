@@ -2,6 +2,7 @@ package hold_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,15 +95,19 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 	for _, c := range []struct {
 		priority                wire.Priority
 		repairers, users        int
-		leastRepair, mostRepair float64
+		pace                    float64 // the share of the uplink to which a real relay holds repair, or 0
+		leastRepair, leastUsers float64
 	}{
-		{wire.Repair, 30, 1, 0.7, 0.85}, {wire.Endangered, 30, 1, 0.85, 0.96},
-		{wire.Repair, 20, 20, 0.7, 0.85}, {wire.Repair, 5, 20, 0.5, 0.85}, {wire.Endangered, 20, 20, 0.8, 0.96},
-		{wire.Repair, 1, 20, 0.15, 0.85}, {wire.Endangered, 1, 20, 0.15, 0.96}, // one connection can't use its whole part
+		{wire.Repair, 30, 1, 0, 0.7, 0.19}, {wire.Endangered, 30, 1, 0, 0.85, 0.055},
+		{wire.Repair, 20, 20, 0, 0.7, 0.19}, {wire.Repair, 5, 20, 0, 0.5, 0.19}, {wire.Endangered, 20, 20, 0, 0.8, 0.055},
+		{wire.Repair, 1, 20, 0, 0.15, 0.19}, {wire.Endangered, 1, 20, 0, 0.15, 0.055}, // one connection can't use its whole part
+		{wire.Repair, 30, 1, 0.8, 0.75, 0.19}, {wire.Repair, 20, 20, 0.8, 0.75, 0.19}, {wire.Endangered, 20, 20, 0.8, 0.8, 0.14},
+		{wire.Repair, 0, 20, 0.8, 0, 0.95},
 	} {
 		r := newRig(t)
 		p := r.parcel(1, 1, 1, 1<<20)
 		n := r.relay(mbit(100), p.lot(0))
+		n.Tell(hold.Spare{Up: c.pace * 100e6 / 8})
 		var users []*user
 		for range c.repairers {
 			users = append(users, r.asRelay())
@@ -113,9 +118,29 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 			users[len(users)-1].drain(n, p, 2, wire.Endangered, p.ticket())
 		}
 		shares := r.rates(users...)
-		if repair := sum(shares[:c.repairers]); repair < c.leastRepair || repair > c.mostRepair || sum(shares) < 0.9 {
-			t.Errorf("%+v: repair got %.3f of the link, and all %.3f", c, repair, sum(shares))
+		repair, others := sum(shares[:c.repairers]), shares[c.repairers:]
+		if repair < c.leastRepair || sum(others) < c.leastUsers || slices.Min(others) < c.leastUsers/2/float64(c.users) || sum(shares) < 0.95 {
+			t.Errorf("%+v: repair got %.3f of the link, and users %.3f, the least of them %.3f", c, repair, sum(others), slices.Min(others))
 		}
+	}
+}
+
+// On a slow line a user's turn lasts many times as long as a step of repair's pace.
+func TestPacedRepairMakesUpForUsersTurns(t *testing.T) {
+	const part = 0.2 // of the line that rates counts in
+	r := newRig(t)
+	p := r.parcel(1, 1, 1, 1<<20)
+	n := r.relay(mbit(100*part), p.lot(0))
+	n.Tell(hold.Spare{Up: 0.8 * part * 100e6 / 8})
+	var repairers, users []*user
+	for i := range 10 {
+		repairers, users = append(repairers, r.asRelay()), append(users, r.user(mbit(1000)))
+		repairers[i].drain(n, p, 1, wire.Repair)
+		users[i].drain(n, p, 2, wire.Receiving, p.ticket())
+	}
+	shares := r.rates(slices.Concat(repairers, users)...)
+	if repair, others := sum(shares[:10])/part, sum(shares[10:])/part; repair < 0.75 || others < 0.19 {
+		t.Errorf("repair got %.3f of the link, and users %.3f", repair, others)
 	}
 }
 

@@ -25,11 +25,14 @@ func (p *Pace) Step(bytes, unit int) int {
 }
 
 // Pay counts bytes that have gone.
-func (p *Pace) Pay(now time.Time, bytes int) {
+func (p *Pace) Pay(now time.Time, bytes int) { p.PayLate(now, bytes, tuning.PaceStep) }
+
+// PayLate is [Pace.Pay] for bytes that other traffic may have held up. The next ones may make up for so long a delay.
+func (p *Pace) PayLate(now time.Time, bytes int, delay time.Duration) {
 	if p.Total += int64(bytes); p.Rate == 0 {
 		return
 	}
-	if least := now.Add(-tuning.PaceStep); p.next.Before(least) {
+	if least := now.Add(-delay); p.next.Before(least) {
 		p.next = least
 	}
 	p.next = p.next.Add(timeFor(bytes, p.Rate))

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Promise (docs/custody.md): "At a holder with a full uplink, repair gets up to four fifths, however many recipients download."
 # The simulator's runs without loss rest on that. Two holders are behind lines of their declared 20 Mbit/s. The third dies, and
-# twelve fast, empty relays copy from the two while ten recipients download. Right: repair gets over 55% of those lines,
-# as it does with no recipients (CONTROL=1). Needs root, tc, curl and jq.
+# twelve fast, empty relays copy from the two while ten recipients download. Right: repair gets over two thirds of those lines,
+# as it does with no recipients (CONTROL=1), and recipients get over an eighth. Needs root, tc, curl and jq.
 B=${BATON:?}; D=$(mktemp -d) || exit 2; cd "$D" || exit 2
 MBIT=${MBIT:-20} QUEUE=${QUEUE:-100ms} CROWD=${CROWD:-10} MB=${MB:-140} SPAN=${SPAN:-20}
 unset HTTPS_PROXY https_proxy HTTP_PROXY http_proxy ALL_PROXY all_proxy
@@ -47,4 +47,4 @@ read -r r u w < <(served); lines=$((2 * MBIT * 125 * ($(date +%s%3N) - t0)))
 busy=0; for i in $(seq 10 21); do $B relay status --dir empty$i --json | jq -e '(.repairing // .mending) > 0' >/dev/null && busy=$((busy + 1)); done
 repair=$((100 * (r - r0) / lines)); echo "repair got $repair% of the holders' lines, and recipients $((100 * (u - u0) / lines))%; $busy relays are still copying"
 ((busy >= 5 && 4 * (w - w0) < r - r0)) || fail "too little routine repair was waiting"
-((repair > 55))
+((repair > 66)) && { [ -n "$CONTROL" ] || ((8 * (u - u0) > lines)); }
