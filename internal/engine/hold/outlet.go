@@ -21,6 +21,8 @@ const (
 	mostTurnBytes = 16 * BlockBytes
 	// payloadShare is the share of a line that is left for data after the headers of TLS, TCP and IP.
 	payloadShare = 0.94
+	// drainingShare is low enough for full sockets to empty within seconds.
+	drainingShare = 0.8
 	// Each socket accepts about socketBytes whether or not the line has room. So once the line has been full, only
 	// mostProbes connections test it for more room. All of them together would flood it for a long time.
 	socketBytes, mostProbes = 4 * frameBytes, 2
@@ -72,6 +74,15 @@ func (o *outlet) repairDelay(now time.Time) time.Duration {
 		return connTurns * tuning.Turn
 	}
 	return tuning.PaceStep
+}
+
+// usableShare returns the share of the uplink that turns may take. While turns wait at full sockets, TCP shares the
+// line by connection, and recipients have far more of those than repair. At the line's own rate that would never end.
+func (o *outlet) usableShare() float64 {
+	if !o.strictUntil.IsZero() && o.turns > tuning.FreeTurns/4 && slices.ContainsFunc(o.queued, func(k *claim) bool { return k.priority.Repairs() }) {
+		return drainingShare
+	}
+	return payloadShare
 }
 
 // A claimKey is a recipient, or one volunteer's relays at one priority.
@@ -264,7 +275,7 @@ func (m *Machine) pay(k *claim, bytes int) {
 		o.paidUntil = least
 	}
 	if o.paidUntil.Before(m.now.Add(tuning.Turn)) {
-		o.paidUntil = o.paidUntil.Add(time.Duration(float64(bytes) / (payloadShare * float64(m.Uplink)) * float64(time.Second)))
+		o.paidUntil = o.paidUntil.Add(time.Duration(float64(bytes) / (o.usableShare() * float64(m.Uplink)) * float64(time.Second)))
 	}
 	if o.paidUntil.After(m.now) {
 		o.full = m.now

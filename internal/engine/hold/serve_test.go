@@ -98,10 +98,10 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 		pace                    float64 // the share of the uplink to which a real relay holds repair, or 0
 		leastRepair, leastUsers float64
 	}{
-		{wire.Repair, 30, 1, 0, 0.7, 0.19}, {wire.Endangered, 30, 1, 0, 0.85, 0.055},
-		{wire.Repair, 20, 20, 0, 0.7, 0.19}, {wire.Repair, 5, 20, 0, 0.5, 0.19}, {wire.Endangered, 20, 20, 0, 0.8, 0.055},
+		{wire.Repair, 30, 1, 0, 0.75, 0.17}, {wire.Endangered, 30, 1, 0, 0.9, 0.015},
+		{wire.Repair, 20, 20, 0, 0.75, 0.17}, {wire.Repair, 5, 20, 0, 0.75, 0.12}, {wire.Endangered, 20, 20, 0, 0.9, 0.03},
 		{wire.Repair, 1, 20, 0, 0.15, 0.19}, {wire.Endangered, 1, 20, 0, 0.15, 0.055}, // one connection can't use its whole part
-		{wire.Repair, 30, 1, 0.8, 0.75, 0.19}, {wire.Repair, 20, 20, 0.8, 0.75, 0.19}, {wire.Endangered, 20, 20, 0.8, 0.8, 0.14},
+		{wire.Repair, 30, 1, 0.8, 0.75, 0.17}, {wire.Repair, 20, 20, 0.8, 2.0 / 3, 0.19}, {wire.Endangered, 20, 20, 0.8, 2.0 / 3, 0.14},
 		{wire.Repair, 0, 20, 0.8, 0, 0.95},
 	} {
 		r := newRig(t)
@@ -119,14 +119,16 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 		}
 		shares := r.rates(users...)
 		repair, others := sum(shares[:c.repairers]), shares[c.repairers:]
-		if repair < c.leastRepair || sum(others) < c.leastUsers || slices.Min(others) < c.leastUsers/2/float64(c.users) || sum(shares) < 0.95 {
+		mostRepair := map[wire.Priority]float64{wire.Repair: 0.85, wire.Endangered: 0.96}[c.priority]
+		starved := c.pace > 0 && slices.Min(others) < c.leastUsers/3/float64(c.users)
+		if repair < c.leastRepair || repair > mostRepair || sum(others) < c.leastUsers || starved || sum(shares) < 0.95 {
 			t.Errorf("%+v: repair got %.3f of the link, and users %.3f, the least of them %.3f", c, repair, sum(others), slices.Min(others))
 		}
 	}
 }
 
-// On a slow line a user's turn lasts many times as long as a step of repair's pace.
-func TestPacedRepairMakesUpForUsersTurns(t *testing.T) {
+// On a slow line a user's turn lasts many times as long as a step of repair's pace, and a crowd's first turns fill its sockets.
+func TestRepairKeepsItsPartOfASlowLine(t *testing.T) {
 	const part = 0.2 // of the line that rates counts in
 	r := newRig(t)
 	p := r.parcel(1, 1, 1, 1<<20)
@@ -139,7 +141,7 @@ func TestPacedRepairMakesUpForUsersTurns(t *testing.T) {
 		users[i].drain(n, p, 2, wire.Receiving, p.ticket())
 	}
 	shares := r.rates(slices.Concat(repairers, users)...)
-	if repair, others := sum(shares[:10])/part, sum(shares[10:])/part; repair < 0.75 || others < 0.19 {
+	if repair, others := sum(shares[:10])/part, sum(shares[10:])/part; repair < 0.75 || others < 0.16 {
 		t.Errorf("repair got %.3f of the link, and users %.3f", repair, others)
 	}
 }

@@ -117,12 +117,16 @@ func (w *world) accept(d *job) {
 // A margin is the part of each uplink and downlink that fills must leave unused.
 type margin struct{ up, down float64 }
 
+// crowdedShare is what repair gets of an uplink that recipients would fill. Real relays must give it more, which
+// scripts/bugs/loss/crowd-leaves-repair-a-third.sh checks.
+const crowdedShare = 2.0 / 3
+
 // carry moves one tick's bytes. Each class takes what the ones before it left, oldest first. But repair leaves
 // users their part of an uplink, and rebuilds and routine repair leave handoffs half of a downlink.
 func (w *world) carry() {
 	w.trickle()
 	w.recount()
-	users := 1 / (1 + share.Routine.Weight())
+	const users = 1 - crowdedShare
 	w.move(urgent, margin{up: users})
 	w.move(rebuilding, margin{users, 0.5})
 	w.move(routine, margin{users, 0.5})
