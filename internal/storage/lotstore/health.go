@@ -160,7 +160,7 @@ func (s *Store) Probe() {
 	if err = cmp.Or(s.FS.Present(), err); err == nil && !isIdle {
 		err = s.tryWrite(bytes)
 	}
-	err = cmp.Or(err, s.ledger.compact())
+	err = cmp.Or(err, s.settleLedger())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &s.health

@@ -234,3 +234,31 @@ func TestAFolderLacksAllOnlyOfTheLotsThatTheRelayLastHad(t *testing.T) {
 	openBeside(t, w, disk, identity, 1<<30).Close()
 	want("after a run on the right disk", bare, 2)
 }
+
+func TestAStoreThatWasEmptiedBesideAReadOnlyLedgerIsStillTheRelays(t *testing.T) {
+	w, disk, identity := lotkit.NewWorld(27, 1), lotkit.NewDisk(), lotkit.NewDisk()
+	d := w.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1)
+	s := openBeside(t, w, disk, identity, 1<<30)
+	check(t, upload(t, s, d, 0))
+	identity.Before(func(op lotkit.Op, _ string) error { return map[lotkit.Op]error{lotkit.Write: syscall.EROFS}[op] })
+	s.Delete(d.ID)
+	for start := range 2 {
+		s.Probe()
+		s.Close()
+		if own, bare := lotstore.LacksAll(disk, identity), lotstore.LacksAll(lotkit.NewDisk(), identity); own != 0 || bare != 1 {
+			t.Fatalf("at start %d its store lacks all of %d lots, and a bare mount point of %d", start, own, bare)
+		}
+		s = openBeside(t, w, disk, identity, 1<<30)
+	}
+	old := disk.Kill()
+	identity.Before(nil)
+	s.Delete(d.ID)
+	s.Probe()
+	if files, err := disk.List(); len(files) > 0 || err != nil {
+		t.Errorf("once the ledger is saved, the store has %q: %v", files, err)
+	}
+	check(t, upload(t, s, w.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1), 0))
+	if lotstore.LacksAll(old, identity) != 1 {
+		t.Error("an old copy passes for the store by its traces")
+	}
+}

@@ -226,7 +226,7 @@ func (s *Store) discard(lots ...*Lot) {
 		}
 	}
 	s.background(func() {
-		_ = s.ledger.save() // save first, or after a power cut a struck lot would seem to be missing; go on after an error, since a full disk must still be freed
+		unsaved := s.ledger.save() != nil // save first, or after a power cut a struck lot would seem to be missing; go on after an error, since a full disk must still be freed
 		for _, lot := range lots {
 			keep := lot.hasUnknownVersion()
 			lot.file.Lock()
@@ -238,7 +238,11 @@ func (s *Store) discard(lots ...*Lot) {
 			if name.kind == "" {
 				name.kind = partialFile
 			}
-			if !keep {
+			switch {
+			case keep:
+			case unsaved && name.kind != partialFile:
+				s.replaceByTrace(name)
+			default:
 				s.remove(name)
 			}
 		}

@@ -3,6 +3,7 @@ package lotstore
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"baton/internal/core/delivery"
 )
@@ -93,8 +94,9 @@ func (s *Store) unmiss(name lotName) {
 	}
 }
 
-// LacksAll returns how many lots the relay last had if the folder has none of the lots on the ledger, and
-// otherwise 0. Such a folder is most likely not the relay's store, but the mount point of a disk that is not
+// LacksAll returns how many lots the relay last had if the folder has none of the lots on the ledger, nor a
+// trace of one, and otherwise 0.
+// Such a folder is most likely not the relay's store, but the mount point of a disk that is not
 // mounted. LacksAll changes nothing.
 func LacksAll(lots, identity FS) (had int) {
 	l, unread := openLedger(identity)
@@ -104,7 +106,7 @@ func LacksAll(lots, identity FS) (had int) {
 	}
 	listed := l.listed()
 	for _, file := range files {
-		name, ok := parseName(file)
+		name, ok := parseName(strings.TrimSuffix(file, traceSuffix))
 		if _, isListed := listed[lotName{name.delivery, name.lot}]; ok && isListed {
 			return 0
 		}

@@ -72,6 +72,7 @@ type Store struct {
 	readers    map[reader]File
 	reading    []*Lot     // the lots that have a file in readers, oldest first
 	litter     []fileName // files that still count as used, until their removal succeeds
+	traces     []string   // see [traceSuffix]
 	usage      Usage
 	rows       int // of all lots that are filling
 	serial     uint64
@@ -106,6 +107,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("%w can't be read: %w", ErrLedger, err)
 	}
 	s.adoptAll(names)
+	s.traces = tracesAmong(names)
 	s.compareWithLedger()
 	if slices.Contains(names, hintsFile) {
 		s.takeHints()
