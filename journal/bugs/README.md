@@ -8,7 +8,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | partly: the simulations lose nothing, but they give repair more of a crowded line than real relays do | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths |
+| A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | mended on lines of the declared speed; slower ones were not measured | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get just under a fifth of its full uplink, where one recipient got four fifths, and up to 15% of it can go unused |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
 | B3 of the list at 9f0f77b | [A correction sends an excluded file that was saved and renamed, or copied](saved-excluded-file-is-sent.md) | open | none |
@@ -158,7 +158,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [One fast clock made a later offline removal of a gateway do nothing](fast-clock-keeps-a-removed-gateway.md) | mended | none |
 | new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
 | new | [One liar and one slow node failed a send by upload link](liar-failed-a-send-by-link.md) | mended | a lookup that is refused for another cause, while the link is usable, fails half a minute later |
-| new | [One sender's whole lots shut other senders out of a relay with a slow disk](whole-lots-shut-out-other-senders.md) | mended | one invite may fill 3,136 lots at once on a relay, where it could fill 3,584 |
+| new | [One sender's whole lots shut other senders out of a relay with a slow disk](whole-lots-shut-out-other-senders.md) | partly: 33 invites can still do it | one invite may fill 3,136 lots at once on a relay, where it could fill 3,584 |
 | new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
 | new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
 | new | [Removing a deputy could expire a delivery at once](removal-guessed-the-time.md) | mended | such a removal waits until the record nodes tell the time |
@@ -199,7 +199,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [A hung store hung the relay's commands and its health check](hung-store-hung-the-commands.md) | mended | a disk that needs over 4 s to show a small file is reported as not answering |
 | new | [A mount point that `/etc/fstab` named through a symlink guarded nothing](fstab-symlink-guarded-nothing.md) | mended | none |
 | new; caused by a fix | [A failed `network invite` used up an invite key's places](failed-invite-used-up-places.md) | mended | a small file for each failed invite; a copy of the folder still skips those places |
-| new | [A relay takes the store that it emptied itself for an unmounted one](emptied-store-taken-for-unmounted.md) | open; no fix was tried | none |
+| new | [A relay takes the store that it emptied itself for an unmounted one](emptied-store-taken-for-unmounted.md) | mended | an empty file and a sync for each lot that is deleted while the list can't be saved |
 | new | [A send of several paths took along an excluded file's resource fork](fork-of-an-excluded-path.md) | mended | none |
 | new; caused by a fix | [After a rerun with other patterns, a correction denied having any](rerun-lost-the-patterns.md) | mended | none |
 | new | [Three events missed what had happened in between](events-missed-a-second-turn.md) | mended | one more look at the record after each download of a watch. A team that was revoked in steps gets one more event after the upgrade |

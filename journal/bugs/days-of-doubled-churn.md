@@ -1,9 +1,9 @@
 # A full network lost deliveries if churn stayed doubled for two days
 - Rows: A16
-- Scripts: crowd-leaves-repair-a-third (open)
-- Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines, TestRepairAndUsersEachKeepTheirPart, TestCrowdsDuringDoubledChurnLoseNothing
-- State: partly: the simulations lose nothing, but they give repair more of a crowded line than real relays do
-- Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get a fifth of its full uplink, where one recipient got four fifths
+- Scripts: crowd-leaves-repair-a-third
+- Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines, TestRepairAndUsersEachKeepTheirPart, TestRepairKeepsItsPartOfASlowLine, TestBurstsOfAFullLineCostRepairNothing, TestCrowdsDuringDoubledChurnLoseNothing
+- State: mended on lines of the declared speed; slower ones were not measured
+- Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get just under a fifth of its full uplink, where one recipient got four fifths, and up to 15% of it can go unused
 
 Listed by a model that read the journal, as a risk. Run for three days, it was a loss.
 
@@ -53,7 +53,7 @@ With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1 --for 50h`, two
 Repair collapsed as two crowds of 40 began to download. We had taken that for a fault of the simulator, which served recipients first. But real relays did nearly the same.
 All routine repair at a holder weighed a quarter of one recipient. In the engine's test, 20 recipients left it **1.2%** of the uplink, and left last copies 4.6%. Admission counts on a third, and doubled churn needs two thirds.
 
-Repair's weight is now a multiple of all users' weight: 4 for routine repair, 16 for last copies and rebuilds, and a half after a wide outage. The limit of 80% of the uplink stays. The simulator takes its share from the same constant.
+Repair's weight is now a multiple of all users' weight: 4 for routine repair, 16 for last copies and rebuilds, and a half after a wide outage. The limit of 80% of the uplink stays.
 
 | Routine repair's part of a crowded uplink, seed 1, once each | Lost | Lots that lost their last copy |
 |---|---|---|
@@ -77,4 +77,23 @@ Any relay on the roster can ask for bytes as repair. One that spends that bandwi
 **Real lines give less.** A model that tested the fix put two holders behind lines of 20 Mbit/s, with ten recipients and twelve copying relays. Repair got 21 to 27%, where it had got 3%. At such shares the table above still loses deliveries, so the simulator's result shows no fix.
 The recipients fill the line's queue, and the rule that spares a volunteer's ping then cuts repair to a third of what the relay moves (`governor.step`). Without that rule repair got 58%. 
 Repair now keeps its whole part while the relay's own traffic is 80% of its declared uplink (TestRepairKeepsItsPartOfALineThatRecipientsFill). In three runs in turns on a quiet machine it got 50, 36 and 51%, against 20, 21 and 22%. Recipients got 41 to 59%, against 70 to 72%, and the line's queue was full either way.
-The script asks for 55%, and the simulation needs two thirds, so this stays open. Why the rest is missing was not traced. Repair may now also keep a queue going beside a recipient who alone would not fill the line; that was not measured.
+The simulation needs two thirds; the next section has the rest. Repair may now also keep a queue going beside a recipient who alone would not fill the line; that was not measured.
+
+## The third cause: three leaks in a real holder
+
+A model logged every turn of the script's holders.
+
+1. **The pace forgot waits.** Repair could make up for 5 ms, and one turn of a user takes 28 ms at 20 Mbit/s. With the governor held at its ceiling, repair still got only 61%. On a full uplink it may now make up for 200 ms.
+2. **The governor saw lulls.** Sockets take bytes in bursts, so over 0.4 s the relay often seemed not to fill its line. It now judges that over 2 s.
+3. **Full sockets never emptied.** A crowd's first turns fill its sockets, and later turns came at the line's own rate. So TCP shared the line by connection. While repair waits and over four turns are under way on a line that has proved full, turns now take 80% of it, and not 94%.
+
+| The script, on a shared machine | Repair | Recipients |
+|---|---|---|
+| Before | 56, 51% | 37, 43% |
+| With 1 and 2, which we wrongly took for all | 40, 56, 74, 71, 54, 41% | 15 to 46% |
+| **With all three** | 73, 70, 73% | 18, 19, 17% |
+
+The script now asks for two thirds, and an eighth for recipients. The simulator gives repair two thirds of a crowded line.
+In the engine's model, paced repair at 20 Mbit/s rose from 37 to 81%. At 100 Mbit/s beside 20 users it fell from 82 to 68%, which was not traced. Before any witness has answered, repair has no pace, and last copies then leave 20 users 3%, where they left 6%.
+
+**Left.** A line that is slower than declared keeps its sockets full, so the third leak should remain there; that was not measured. The simulator still lets repair take all of an uplink that nobody else wants, where real relays stop at 80%. A trial with 79% there, and 70% of a crowded line, passed all the churn tests, but failed TestBlockersKeepNobodyOut: 93.6% of the honest load was handed off, and it asks for 95%. That was not traced, and the trial was not kept.

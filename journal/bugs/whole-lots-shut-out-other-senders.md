@@ -1,8 +1,8 @@
 # One sender's whole lots shut other senders out of a relay with a slow disk
 - Rows: new
 - Scripts: none
-- Tests: TestManySendersWholeLotsLeaveSlotsForANewcomer, TestOneSendersWholeLotsLeaveSlotsForAnother, TestOneSendersTinyDeliveriesLeaveRoomForOthers
-- State: mended
+- Tests: TestManySendersWholeLotsLeaveSlotsForANewcomer, TestOneSendersWholeLotsLeaveSlotsForAnother, TestOneSendersTinyDeliveriesLeaveRoomForOthers. Expected to fail: TestWholeLotsOfThirtyThreeInvitesShutOutANewcomer
+- State: partly: 33 invites can still do it
 - Cost: one invite may fill 3,136 lots at once on a relay, where it could fill 3,584
 
 Found by a model that ran the long tests on an overloaded machine. `TestOneSendersTinyDeliveriesLeaveRoomForOthers` failed once with "the relay is busy". It passed on a rerun, and the failure was first put down to the load.

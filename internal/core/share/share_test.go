@@ -242,3 +242,23 @@ func TestManySendersWholeLotsLeaveSlotsForANewcomer(t *testing.T) {
 		}
 	}
 }
+
+// An expected failure: see journal/bugs/whole-lots-shut-out-other-senders.md.
+func TestWholeLotsOfThirtyThreeInvitesShutOutANewcomer(t *testing.T) {
+	const enough = 33
+	s := share.NewSpace(1<<50, 1<<50, share.Crowd{Volunteers: 3}, nil)
+	for from := range enough + 1 {
+		o, got := planned(t, from, 3, 10), 0
+		for s.Reserve(delivery.ID{byte(from), byte(got), byte(got >> 8)}, o, 0, func(delivery.ID) int { return 0 }) == nil {
+			got++
+		}
+		switch {
+		case got == 0 && from < enough:
+			t.Fatalf("only %d invites shut out a newcomer", from)
+		case got == 0:
+			t.Logf("expected failure of an open bug: beside %d invites, another gets no lot", from)
+		case from == enough:
+			t.Error("the newcomer got a lot; take the bug out of the README's known issues")
+		}
+	}
+}
