@@ -34,19 +34,9 @@ func (s *Source) findMountPoints() {
 	s.mounting = mounting(s.mounts)
 }
 
-// tops returns the real paths that the user named, and those of the folders that followed symlinks lead to.
-func (s *Source) tops() (paths []string) {
-	for i, e := range s.listing.Entries {
-		if path := s.tree.Grafted(i); path != "" && (e.Kind == listing.Folder || i == 0 || e.Parent == 0 && s.walker.gathered()) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
-
 // Around returns the folders above the source, as far as they are on its own drives.
 func (s *Source) Around() (folders []string) {
-	for _, folder := range s.tops() {
+	for _, folder := range s.Roots() {
 		for !slices.Contains(s.mounts, folder) && filepath.Dir(folder) != filepath.Dir(filepath.Dir(folder)) {
 			folder = filepath.Dir(folder)
 			folders = append(folders, folder)
@@ -70,7 +60,7 @@ func (s *Source) Folders() iter.Seq[string] {
 // Unmounted returns a mount point of an earlier scan that lies in or above this source and has no drive now, or "".
 func (s *Source) Unmounted(earlier []string) string {
 	for _, folder := range earlier {
-		bears := slices.ContainsFunc(s.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
+		bears := slices.ContainsFunc(s.Roots(), func(top string) bool { return within(folder, top) || within(top, folder) })
 		if bears && !slices.Contains(s.mounts, folder) && !disk.IsMountPoint(folder) {
 			return folder
 		}

@@ -26,4 +26,12 @@ func TestTheDriveOfAFollowedFileIsKnown(t *testing.T) {
 	if got := s.MountPoints(); !slices.Contains(got, drive) {
 		t.Errorf("the mount points are %q, without %s", got, drive)
 	}
+
+	must(t, errors.Join(unix.Unmount(drive, unix.MNT_DETACH), os.Mkdir(filepath.Dir(master), 0o755), os.WriteFile(master, []byte("old"), 0o644)))
+	beneath, err := source.Scan(t.Context(), picks, source.Options{Symlinks: source.FollowSymlinks})
+	must(t, err)
+	t.Cleanup(func() { must(t, beneath.Close()) })
+	if got := beneath.Unmounted(s.MountPoints()); got != drive {
+		t.Errorf("the missing drive is %q, want %s", got, drive)
+	}
 }
