@@ -112,13 +112,29 @@ func (f *fitting) respelled(folder int, name string) (_ int, err error) {
 func (d *Dest) cutNames() map[string][]state {
 	sent := map[string][]state{}
 	for n, a := range d.ancestors {
+		cutBefore := d.cutBeforeGoingBack(n)
 		for _, i := range a.cut {
-			if name := d.nameOf(a.Listing, i); n <= d.base || sent[name] != nil || d.neverLeft(name, n) {
+			if name := d.nameOf(a.Listing, i); n == d.base || n < d.base && !cutBefore[i] || sent[name] != nil || d.neverLeft(name, n) {
 				sent[name] = append(sent[name], a.state(i))
 			}
 		}
 	}
 	return sent
+}
+
+// cutBeforeGoingBack returns the entries of the nth ancestor that a version lacks from which the user has gone back.
+// Going back past that ancestor has not brought them again.
+func (d *Dest) cutBeforeGoingBack(n int) map[int]bool {
+	cut := map[int]bool{}
+	for _, v := range slices.Concat(d.series.Later, []*Version{d.series.This}, d.series.Earlier[:n]) {
+		if v.Undone && n < d.base {
+			places := d.ancestors[n].Listing.Counterparts(v.Listing)
+			for _, i := range d.ancestors[n].cut {
+				cut[i] = cut[i] || places[i] < 0
+			}
+		}
+	}
+	return cut
 }
 
 // refuseCut fails if cut files may be neither removed nor left. Nobody should sign unasked for a version with a cut

@@ -5,9 +5,11 @@ package dest
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -21,8 +23,11 @@ type Version struct {
 	Listing *listing.Listing
 	Sums    filesum.ByEntry   // of the files that were verified
 	Signed  bool              // the user has received all of it
-	Arrived bool              // the destination's path has once led to all of it
-	Tried   bool              // an earlier receive of it, or of a part, has used that path
+	Placed  bool              // the home has made some folder this version
+	Arrived bool              // that may have been the tree under the final name
+	Known   bool              // it was that tree, as far as the drive can tell folders apart
+	Undone  bool              // some folder has gone back from it
+	Tried   bool              // an earlier receive of it, or of a part, has used that tree
 	Sent    time.Time         // its handoff, by this computer's clock; zero if that is not known
 	Unmoved map[Sighting]bool // what [Dest.Unmoved] has returned to its receives
 }
@@ -82,14 +87,28 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 	})
 }
 
+// Base returns the latest earlier version that the tree under the final name may have been as a whole, when d was
+// opened. It is nil if there was no tree, or if that may have been this version or a later one. A part hides what the
+// files show of this, so the caller keeps it for [Version.Known].
+func (d *Dest) Base() *Version {
+	if d.series == nil || d.base < 0 || d.present[0] == absent {
+		return nil
+	}
+	return d.series.Earlier[d.base]
+}
+
+// reached reports whether the notes say that the tree may have been this version or a later one.
+func (s *Series) reached() bool { return s.This.Arrived || slices.ContainsFunc(s.Later, hasArrived) }
+
+func hasArrived(v *Version) bool { return v.Arrived }
+
 // findBase returns the latest version that the tree under the final name may once have been as a whole, by its
-// index among the earlier ones, or -1 for this or a later one. If the user has signed for none, it is the oldest.
+// index among the earlier ones, or -1 for this or a later one. If the user has had none, it is the oldest.
 func (d *Dest) findBase(ctx context.Context) (int, error) {
 	var whole []int
 	versions, this := slices.Concat(d.series.Later, []*Version{d.series.This}, d.series.Earlier), len(d.series.Later)
-	reached := slices.ContainsFunc(versions[:this+1], func(v *Version) bool { return v.Signed && v.Arrived })
 	for at, v := range versions {
-		if at != this && v.Signed || at == this && reached || at == len(versions)-1 {
+		if at != this && v.Signed || v.Placed || at == this && d.series.reached() || at == len(versions)-1 {
 			whole = append(whole, at)
 		}
 	}
@@ -101,35 +120,48 @@ func (d *Dest) findBase(ctx context.Context) (int, error) {
 	return max(whole[0]-this, 0) - 1, nil
 }
 
-// predates reports whether the tree has never been turned into v, the nth of some versions. It then has nothing that v brought, and
-// something as it was before v. Where the files can't tell, as when v only cut some or a
-// part may have brought them, the arrivals do.
+// predates reports whether the tree can be shown never to have been turned into v, the nth of some versions. It then
+// has nothing that v brought, and either something as it was before v, or the home knows it as an older version. A
+// path shows nothing if another receive may have left it so.
 func (d *Dest) predates(ctx context.Context, versions []*Version, nth int) (bool, error) {
 	v, older := versions[nth], versions[nth+1:]
-	before := !v.Arrived && slices.ContainsFunc(older, func(o *Version) bool { return o.Arrived })
-	if before && slices.ContainsFunc(versions[min(nth, len(d.series.Later)):nth+1], func(o *Version) bool { return o.Tried }) &&
-		!slices.ContainsFunc(versions[:nth], func(o *Version) bool { return o.Arrived }) {
-		return true, nil
-	}
-	prior := max(slices.IndexFunc(older, func(o *Version) bool { return o.Signed }), 0)
-	places := make([][]int, len(older))
-	for n, o := range older {
+	noted := !slices.ContainsFunc(versions[:nth+1], hasArrived) && slices.ContainsFunc(older, func(o *Version) bool { return o.Known })
+	prior := nth + 1 + max(slices.IndexFunc(older, func(o *Version) bool { return o.Signed }), 0)
+	places := make([][]int, len(versions))
+	for n, o := range versions {
 		places[n] = v.Listing.Counterparts(o.Listing)
 	}
+	before := noted
 	for i, at := range places[prior] {
-		if v.Listing.Entries[i].Kind == listing.Folder || at >= 0 && !v.differs(i, older[prior], at) {
+		if v.Listing.Entries[i].Kind == listing.Folder || at >= 0 && !v.differs(i, versions[prior], at) {
 			continue
 		}
 		name := d.nameOf(v.Listing, i)
-		if brought, _ := d.area.match(ctx, name, d.clock, byTime, v.state(i)); brought != nil { // a path that can't be reached shows nothing
-			return false, nil
-		}
-		for n, o := range older {
-			if before = before || at < 0; !before && places[n][i] >= 0 {
-				old, _ := d.area.match(ctx, name, d.clock, byTime, o.state(places[n][i]))
-				before = old != nil
+		isAsIn := func(from, to int, counts func(n int) bool) bool {
+			for n := from; n < to; n++ {
+				if counts(n) && d.isAs(ctx, name, versions[n], places[n][i]) {
+					return true
+				}
 			}
+			return false
+		}
+		mayHaveLeft := func(n int) bool { return versions[n].Arrived || versions[n].Tried && places[n][i] >= 0 }
+		isOlder := func(n int) bool { return places[n][i] >= 0 || at < 0 && !v.Known } // or else the user has deleted it
+		if !d.isAs(ctx, name, v, i) {
+			before = before || isAsIn(nth+1, len(versions), isOlder) && !isAsIn(0, nth, mayHaveLeft)
+		} else if !noted || !isAsIn(0, prior, mayHaveLeft) {
+			return false, nil
 		}
 	}
 	return before, context.Cause(ctx)
+}
+
+// isAs reports whether a name holds entry i of v, or nothing if i is -1. A path that can't be reached is neither.
+func (d *Dest) isAs(ctx context.Context, name string, v *Version, i int) bool {
+	if i < 0 {
+		_, err := d.area.dir.Lstat(name)
+		return isNameless(err) || errors.Is(err, syscall.ENOTDIR)
+	}
+	now, _ := d.area.match(ctx, name, d.clock, byTime, v.state(i))
+	return now != nil
 }

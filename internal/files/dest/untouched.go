@@ -45,8 +45,8 @@ func (d *Dest) neverLeft(name string, n int) bool {
 		return true
 	}
 	seen, known := d.sighting(name)
-	return known && d.base >= 0 &&
-		(d.series.This.Unmoved[seen] || slices.ContainsFunc(d.ancestors[:d.base], func(a *ancestor) bool { return a.Unmoved[seen] }))
+	return known && (d.base >= 0 || !d.series.reached()) &&
+		(d.series.This.Unmoved[seen] || slices.ContainsFunc(d.ancestors[:max(d.base, 0)], func(a *ancestor) bool { return a.Unmoved[seen] }))
 }
 
 // stayedSince reports whether an entry is unchanged since until, and no folder above it has moved. A move sets the

@@ -71,6 +71,33 @@ func (m *Memo) AddUnmoved(pairs [][2]disk.Origin) error {
 	return m.keep("unmoved", codec.Encode(slices.Collect(maps.Keys(all))))
 }
 
+// A Tree is a package's folder that a receive has used.
+type Tree struct {
+	_      struct{} `cbor:",toarray"`
+	In     []byte   // the destination in which it was then
+	Origin disk.Origin
+	Holds  Holding
+}
+
+// A Holding says how much of a delivery a [Tree] has got.
+type Holding uint8
+
+// The holdings are stored.
+const (
+	Some     Holding = iota // a receive has begun there
+	Whole                   // it may have been all of it, without the files that were cut
+	Formerly                // it has gone back to an earlier version since
+)
+
+// Trees returns what [Memo.KeepTrees] has stored.
+func (m *Memo) Trees() []Tree {
+	trees, _ := codec.Decode[[]Tree](m.read("trees", record.MaxAttachmentBytes)) // a missing file gives none
+	return trees
+}
+
+// KeepTrees stores the folders that have got some or all of the delivery.
+func (m *Memo) KeepTrees(trees []Tree) error { return m.keep("trees", codec.Encode(trees)) }
+
 // Index returns what the sender knows of the delivery's pieces, or nil.
 func (m *Memo) Index() patch.Index { return m.read("index", statement.MaxRecipeBytes) }
 

@@ -45,23 +45,6 @@ func foldersAround(places home.Places) (folders []string) {
 	return slices.Compact(folders)
 }
 
-// noteArrival notes that the destination is now this version, unless cut files may be left among the extra ones.
-func (r *reception) noteArrival(extra []string) {
-	for _, e := range r.later { // what they had cut is back, and not by the user's hand
-		arrivalsOf(r.Home, e.ID).Forget(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
-	}
-	judged := r.Consent.Update && slices.ContainsFunc(r.earlier, func(e *earlier) bool { return len(e.Sums) > 0 })
-	if r.wholeRecord().Version == nil || judged || len(extra) == 0 {
-		_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not fail the receive
-	}
-}
-
-// locate tells v what the notes say of the destination.
-func (r *reception) locate(v *dest.Version) {
-	v.Arrived = slices.ContainsFunc(ReceivedInto(r.Home, v.ID), r.isOut)
-	v.Tried = slices.ContainsFunc(foldersAround(placesOf(r.Home, v.ID)), r.isOut)
-}
-
 // isOut reports whether a folder that an earlier run used is the destination.
 func (r *reception) isOut(folder string) bool {
 	out, err := os.Stat(r.Out)

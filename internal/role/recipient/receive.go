@@ -15,6 +15,7 @@ import (
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/files/dest"
+	"baton/internal/home/memo"
 	"baton/internal/system/awake"
 	"baton/internal/system/wait"
 )
@@ -228,7 +229,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	} else if err != nil {
 		return plan, err
 	}
-	_ = p.memo.AddUnmoved(r.dest.Unmoved()) // at worst those files stay, and are named
+	r.noteFindings()
 	r.useFiles(ctx, r.dest)
 	r.opened.Store(true)
 	// If the package is already there, a full disk under the home must not prevent its receipt.
@@ -302,6 +303,9 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	})
 	if r.Progress.Expect(0); err != nil {
 		return err
+	}
+	if r.pkg.only.All() && r.judgesCuts() { // the receipt may never follow
+		r.noteTree(r.pkg.memo, memo.Whole)
 	}
 	if r.filling != nil {
 		r.filling.meter.finish()

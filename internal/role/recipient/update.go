@@ -79,7 +79,7 @@ func (r *reception) findSeries(ctx context.Context) error {
 	}
 	_, absent := os.Lstat(r.target())
 	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete}
-	r.locate(this)
+	r.locate(this, r.pkg.memo)
 	this.Sent, this.Unmoved = r.localHandoff(ctx, r.wholeRecord()), r.pkg.memo.Unmoved()
 	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
 	r.series = &dest.Series{This: this}
@@ -220,7 +220,7 @@ func (r *reception) loadEarlier(ctx context.Context, id delivery.ID) (_ *earlier
 		return nil, err
 	}
 	e.Signed, e.Sent, e.Unmoved = me.State == record.Complete, r.localHandoff(ctx, e.record), e.memo.Unmoved()
-	r.locate(&e.Version)
+	r.locate(&e.Version, e.memo)
 	e.Sums, err = e.memo.Sums()
 	return e, err
 }
