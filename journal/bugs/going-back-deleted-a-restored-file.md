@@ -2,7 +2,7 @@
 - Rows: none; found after the list at 9f0f77b
 - Scripts: going-back-deletes-a-restored-file, part-of-a-later-version-deletes-a-restored-file, part-of-this-version-deletes-a-restored-file, moved-folder-loses-a-restored-file
 - Tests: TestGoingBackKeepsACutFileOnlyIfTheFolderHasHadTheLaterVersion, TestAnUpdateRemovesTheCutFilesButNoneThatWasPutBack
-- State: mended
+- State: mended, but for a version that was wholly undone, or finished from its plan after it had ended
 - Cost: a folder that can't be told from a later version may keep a cut file, which is named. Each whole receive syncs one more small file, and an update up to three
 
 Found by a model that tested the fixes to updates. Version 2 cut a scene. Bob updated his folder from version 1 to 3, put the scene back, and went back to version 2. That deleted the scene.
