@@ -31,7 +31,22 @@ func (s *Source) findMountPoints() {
 		note(folder)
 		s.walker.advance()
 	}
-	s.mounting = mounting(s.mounts)
+	s.mounting = mounting(slices.Concat(s.mounts, s.mountedFiles()))
+}
+
+// mountedFiles returns the listed files that are mount points themselves, as containers make them.
+func (s *Source) mountedFiles() (paths []string) {
+	mounts, _ := mountPoints() // without that list, only the folders count
+	names := map[string]bool{}
+	for path := range mounts {
+		names[filepath.Base(path)] = true
+	}
+	for i, e := range s.listing.Entries {
+		if e.Size > 0 && (names[e.Name] || s.tree.Grafted(i) != "") && mounts[s.tree.RealPath(i)] {
+			paths = append(paths, s.tree.RealPath(i))
+		}
+	}
+	return paths
 }
 
 // Around returns the folders above the source, as far as they are on its own drives.

@@ -35,3 +35,17 @@ func TestTheDriveOfAFollowedFileIsKnown(t *testing.T) {
 		t.Errorf("the missing drive is %q, want %s", got, drive)
 	}
 }
+
+func TestANewMountOfASingleFileChangesTheFingerprint(t *testing.T) {
+	film, master := t.TempDir(), filepath.Join(t.TempDir(), "master.mov")
+	mounted := filepath.Join(film, "reel.mov")
+	must(t, errors.Join(os.WriteFile(master, []byte("cut"), 0o644), os.Link(master, mounted)))
+	before, _ := scan(t, film)
+	if err := unix.Mount(master, mounted, "", unix.MS_BIND, ""); err != nil {
+		t.Skip("this test needs to mount a file:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(mounted, unix.MNT_DETACH) })
+	if after, _ := scan(t, film); source.MountingOf(before) == source.MountingOf(after) {
+		t.Error("the file's times still count after a new mount")
+	}
+}
