@@ -260,6 +260,12 @@ func (d detour) explain(direct error, detours []error) error {
 	return d.explainEntry(slices.MinFunc(detours, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) }))
 }
 
+// isDetoured reports whether connections have lately gone only through gateways.
+func (r *routes) isDetoured() (is bool) {
+	r.change(func() { is = r.detours > 0 })
+	return is
+}
+
 func (r *routes) neverDirect() (never bool) {
 	r.change(func() { never = r.directAt.IsZero() })
 	return never

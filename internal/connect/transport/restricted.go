@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/fault"
@@ -43,6 +45,41 @@ func (c *Client) Within(only roster.Filter, offer statement.Offer) *Client {
 	d := c.detour
 	d.only, d.byUploadLink = only, offer.Requested() != nil
 	return c.withDetour(d)
+}
+
+// CheckWayForLink returns an error if c reaches the record nodes only through gateways, and an upload link's
+// restriction allows none of them. The record nodes stand for the relays, which only the link's owner is shown.
+func (c *Client) CheckWayForLink(ctx context.Context, only roster.Filter) error {
+	d := c.detour
+	if only.IsZero() || d.routes == nil || !d.isDetoured() {
+		return nil
+	}
+	d.only, d.byUploadLink = only, true
+	call, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	var tries sync.WaitGroup
+	var direct atomic.Bool
+	for _, g := range d.net.Gateways() {
+		tries.Go(func() {
+			if c.withDetour(d).checkCarries(call, g) == nil {
+				cancel()
+			}
+		})
+	}
+	for _, node := range d.net.Newest().Records { // a gateway may just have been quicker so far
+		tries.Go(func() {
+			if conn, err := c.connectDirectly(call, node, nil); err == nil {
+				_ = conn.Close()
+				direct.Store(true)
+				cancel()
+			}
+		})
+	}
+	tries.Wait()
+	if ctx.Err() != nil || direct.Load() || slices.ContainsFunc(d.net.Gateways(), only.Carries) {
+		return context.Cause(ctx)
+	}
+	return fault.Later.Wrap(d.refusal())
 }
 
 // checkCarries returns [errRestricted] unless c's pieces may pass g. The operator may have given g another region since

@@ -54,6 +54,13 @@ func (o *office) stranger() *cluster.User {
 	return o.moveIn(&cluster.User{Binary: o.Binary, Home: filepath.Join(o.t.TempDir(), "home"), Host: cluster.NewHost()})
 }
 
+func (o *office) uploadLink(name, regions string) string {
+	made := o.User("alice").Run(o.t.Context(), "request", name, "--max", "10MB", "--regions", regions, "--json")
+	var request struct{ Link string }
+	ct.Check(o.t, errors.Join(made.Err(), json.Unmarshal([]byte(made.Stdout), &request)))
+	return request.Link
+}
+
 // newGateway starts a gateway that the network does not name yet, and returns it with its card.
 func (o *office) newGateway() (*cluster.Node, string) {
 	t := o.t
@@ -227,17 +234,26 @@ func TestNobodyIsToldToWidenWhatAnUploadLinkRestricts(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		o := newOffice(t, 1, memnet.Reject, cluster.Options{Relays: 6}) // the gateway is in the americas
 		path, _ := ct.Package(t, 0, 1e5, 1)
-		linkFor := func(name string) string {
-			made := o.User("alice").Run(t.Context(), "request", name, "--max", "10MB", "--regions", "europe,asia", "--json")
-			var request struct{ Link string }
-			ct.Check(t, errors.Join(made.Err(), json.Unmarshal([]byte(made.Stdout), &request)))
-			return request.Link
-		}
-		north, south := linkFor("North"), linkFor("South")
+		north, south := o.uploadLink("North", "europe,asia"), o.uploadLink("South", "europe,asia")
 		ct.Fails(t, o.stranger().Run(t.Context(), "send", path, "--request", north, "--timeout", "30s"), 75, "new upload link")
 		id := send(t, o.User("bob"), path, "--request", south).Delivery
 		ct.Fails(t, o.moveIn(o.User("alice")).Run(t.Context(), "receive", id, "--out", t.TempDir(), "--timeout", "30s"), 75, "new upload link")
 	})
+}
+
+func TestASendThatNoGatewayMayCarryLeavesItsUploadLinkUnused(t *testing.T) {
+	for name, verdict := range map[string]memnet.Verdict{"rejected": memnet.Reject, "dropped": memnet.Drop} {
+		t.Run(name, func(t *testing.T) {
+			ct.InFakeTime(t, func(t *testing.T) {
+				o := newOffice(t, 1, verdict, cluster.Options{Relays: 6}) // the gateway is in the americas
+				path, _ := ct.Package(t, 0, 1e5, 1)
+				link := o.uploadLink("North", "europe,asia")
+				ct.Fails(t, o.stranger().Run(t.Context(), "send", path, "--request", link, "--timeout", "30s"), 75, "new upload link")
+				send(t, o.User("bob"), path, "--request", link)
+				send(t, o.stranger(), path, "--request", o.uploadLink("South", "europe,americas"))
+			})
+		})
+	}
 }
 
 func TestAnOperatorAddsAndRemovesAGateway(t *testing.T) {

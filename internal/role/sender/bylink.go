@@ -93,6 +93,8 @@ func TakeLink(ctx context.Context, opts Options) error {
 			return err
 		} else if _, err := s.checkLink(ctx); err != nil {
 			return err
+		} else if err := s.Progress.Retry(ctx, func() error { return s.Client.CheckWayForLink(ctx, s.Holders) }); err != nil {
+			return err
 		}
 	}
 	s.Progress.Phase("claiming the link", 0) // even if the home owns it, since an interrupted run may have told too few nodes
