@@ -26,13 +26,13 @@ func (m mishaps) takeLink(name string) string {
 	return link
 }
 
-func (m mishaps) addTeam(name string, members ...string) {
-	m.click("Add a team")
-	m.fill("team", name)
+func (b *tab) addTeam(name string, members ...string) {
+	b.click("Add a team")
+	b.fill("team", name)
 	for _, member := range members {
-		m.click(member)
+		b.click(member)
 	}
-	m.confirm("Add the team")
+	b.confirm("Add the team")
 }
 
 // shownTime is a time of a delivery's record as the page writes it.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
@@ -130,5 +131,26 @@ func TestARepeatedSendMeetsTheReceiptThatEndsItsDelivery(t *testing.T) {
 		said := c.Finish(rerun, 45*time.Second).Stdout
 		c.Says(said, id)
 		c.Says(said, `"delivered":true`)
+	})
+}
+
+// The rerun warns of the new terms once it has read the record, and before it asks the holders. The test holds it there.
+func TestARepeatedSendTakesNoReleaseForALoss(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, TimeScale: 180}, func(c console.Console) {
+		id := c.Send("film", 1000, "--to bob")
+		c.Do("alice expire --keep 0", id)
+		var warnings []string
+		ctx, stop := baton.Observe(c.Who("alice").Context(c.Context()), baton.Observer{Warning: func(text string) {
+			if warnings = append(warnings, text); len(warnings) == 1 {
+				c.Do("bob receive --out ./in", id)
+				c.Await("it is released", time.Minute, func() bool { return c.Status("alice", id).Released })
+			}
+		}})
+		sent, err := ct.Client(c, c.Who("alice")).Send(ctx, baton.SendOptions{Paths: []string{c.Path("film")}, To: baton.Who{People: []string{"bob"}}})
+		stop()
+		ct.Check(c, err)
+		console.Equal(c, "the warnings", strings.Join(warnings, "\n"), "delivery "+id[:12]+" keeps the terms that you have given it since it was sent")
+		console.Equal(c, "the delivery", sent.Delivery.String(), id)
+		console.Equal(c, "whether it is delivered", sent.Delivered, true)
 	})
 }
