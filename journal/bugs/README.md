@@ -11,7 +11,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | A16 | [A full network lost deliveries if churn stayed doubled for two days](days-of-doubled-churn.md) | mended on lines of the declared speed; slower ones were not measured | 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get just under a fifth of its full uplink, where one recipient got four fifths, and up to 15% of it can go unused |
 | B11 | [A cheat stored several times its quota, and one recipient used up a relay's month](quota-and-month-used-up.md) | partly: the month is mended. A changed program can still store several times its quota on relays that have room | a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay |
 | B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
-| B3 of the list at 9f0f77b | [A correction sends an excluded file that was saved and renamed, or copied](saved-excluded-file-is-sent.md) | open | none |
+| B3 of the list at 9f0f77b | [A correction sends an excluded file that was saved and renamed](saved-excluded-file-is-sent.md) | open | none |
 | D3 (K18) | [Relays ran out of connections at about 150 sends](uploads-take-all-connections.md) | partly: in a rush one modelled relay still closes 66 connections that are in use, where ten closed 6,648. The real run was repeated only at low rates | on a small network, sends beyond 128 to 256 wait in line, and only half as many begin within 30 s. A killed send keeps its place for 15 minutes |
 | new | [104 relays jam on one machine](hundred-relays-jam.md) | open: the machine runs out of processor time, and retries then add to the load | none |
 | D7 (K19) | [On a busy machine, `sent` and `inbox` overrun their time and call every delivery unknown](starved-list-overruns-its-time.md) | partly: a query now gives up in time, but with a fiftieth of a core or less it can be slow to exit | a client keeps up to 64 listed records in memory until their next read. A starved query exits 75 where it might have answered late, and needs `--timeout`. A query wakes 40 times a second |
@@ -404,6 +404,8 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | new | [The page dropped a correction that had not marked the earlier version](page-dropped-an-unmarked-correction.md) | mended | a stopped correction that a command has finished keeps its row until Resume or Remove |
 | new | [A second Edit dropped whom the first had added](second-edit-dropped-the-first.md) | mended | up to three more queries after the handoff of such a send |
 | new | [The advice for a delivery that no gateway may carry was wrong](wrong-advice-behind-a-gateway.md) | mended | none |
+| new | [A send that no gateway may carry took its upload link](hopeless-send-took-its-upload-link.md) | mended | such a send first dials each record node directly. A computer that reaches no record node directly, but enough relays, now needs a link that allows a gateway; the manual never offered that setup |
+| B3 of the list at 9f0f77b | [A correction sent a copy of an excluded file](copied-excluded-file-was-sent.md) | mended | a send keeps about 16 bytes more for each excluded file. A correction reads 4 KiB of files that share a size with one, and all of those whose samples match. One that means to send such a copy must give its patterns once |
 | new | [A rerun and `add` said nothing of a withdrawn recipient](withdrawn-recipient-unsaid.md) | mended | one more round trip to the record nodes in a rerun, and in an `add` of someone who is awaited already |
 | new | [After the release, `status` no longer said that the sender is withdrawn](ended-delivery-hid-a-withdrawn-sender.md) | mended | one more round trip in a recipient's `status` of an ended delivery |
 | B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended, by [two forms of list](../lists-of-recipients.md) | a list in any other form must be rewritten |

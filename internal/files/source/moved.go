@@ -19,6 +19,7 @@ type Replaced struct {
 	Files   *listing.Listing // or nil
 	Omitted []string         // see [Source.Omitted]
 	Traces  []Trace          // see [Source.Traces]
+	Stamps  []Stamp          // see [Source.Stamps]
 }
 
 // Omitted returns the names, in lower case, of the entries that were left out only because of where they lie. For

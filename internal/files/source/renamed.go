@@ -35,19 +35,20 @@ func (s *Source) noteTraces(ctx context.Context, all []omission, earlier []Trace
 		return nil
 	}
 	mounts, err := mountPoints()
-	s.traces = make([]Trace, len(all))
+	s.traces, s.withheld = make([]Trace, len(all)), make([]stamped, len(all))
 	if err := tree.Each(ctx, len(all), func(at int) error {
 		defer s.walker.advance()
 		if all[at].mode.IsDir() {
 			s.traces[at].Folder = []byte(all[at].inner)
 		}
 		if err == nil && !mounts[all[at].path] { // it may be a share that does not answer
-			s.traces[at].Origin = disk.OriginOf(all[at].path)
+			s.traces[at].Origin, s.withheld[at] = disk.OriginOf(all[at].path), all[at].stamped()
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
+	s.withheld = slices.DeleteFunc(s.withheld, func(f stamped) bool { return f.Size == 0 })
 	found, err := s.findOrigins(ctx, originsOf(s.traces))
 	if err != nil {
 		return err

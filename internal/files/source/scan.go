@@ -68,6 +68,11 @@ func Scan(ctx context.Context, path string, opts Options) (_ *Source, err error)
 	if err := problems.Err(heading); err != nil {
 		return nil, fault.WithHint(err, "fix these, or leave them out with --exclude")
 	}
+	if !opts.Rescan {
+		if err := s.checkNotCopied(ctx, opts.Replaced); err != nil {
+			return nil, err
+		}
+	}
 	if opts.Symlinks == RefuseSymlinks {
 		if err := s.refuseSymlinks(); err != nil {
 			return nil, err

@@ -32,6 +32,7 @@ type Source struct {
 	omitted      map[string]bool
 	traces       []Trace
 	stillOut     map[disk.Origin]bool // the origins of what this scan has left out
+	withheld     []stamped            // the excluded files that are not empty
 	keptJunk     bool
 
 	volumes   volumes

@@ -25,11 +25,12 @@ type excluded struct {
 	Layout   layout
 	Omitted  [][]byte       `cbor:",omitempty"`
 	Traces   []source.Trace `cbor:",omitempty"`
+	Stamps   []source.Stamp `cbor:",omitempty"`
 	Unknown  bool           `cbor:",omitempty"` // the send had patterns that were not kept
 }
 
 func (s *send) patterns() excluded {
-	return excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces(), false}
+	return excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude), s.layout(), bytesOf(s.source.Omitted()), s.source.Traces(), s.source.Stamps(), false}
 }
 
 // addPatterns keeps the patterns of a rerun, unless it drops some of the attempt's. A later version then asks.
@@ -44,7 +45,7 @@ func (s *send) addPatterns() error {
 		return nil
 	}
 	now.Omitted = bytesOf(slices.Compact(slices.Sorted(slices.Values(stringsOf(slices.Concat(now.Omitted, then.Omitted))))))
-	now.Traces = slices.Concat(now.Traces, then.Traces)
+	now.Traces, now.Stamps = slices.Concat(now.Traces, then.Traces), slices.Concat(now.Stamps, then.Stamps)
 	return writeNote(s.Home, memo.Kind, id, excludedFile, now)
 }
 
@@ -110,7 +111,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 		if o.Exclude, err = then.in(o); err != nil {
 			return err
 		}
-		o.patternsFrom = source.Replaced{Files: memo.Files(e.Home, o.Replaces), Omitted: stringsOf(then.Omitted), Traces: then.Traces}
+		o.patternsFrom = source.Replaced{Files: memo.Files(e.Home, o.Replaces), Omitted: stringsOf(then.Omitted), Traces: then.Traces, Stamps: then.Stamps}
 		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")
