@@ -209,6 +209,9 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [Going back deleted a file that the user had put back](going-back-deleted-a-restored-file.md) | mended, but for a version that was wholly undone, or finished from its plan after it had ended | a folder that can't be told from a later version may keep a cut file, which is named. Each whole receive syncs one more small file, and an update up to three |
 | new | [The run that advised putting a folder back dropped its plan](advice-to-put-a-folder-back.md) | mended for an ended delivery whose folder's name is free | none |
 | new | [A send did not know the drive of a file that a followed link led to](followed-files-drive-was-unknown.md) | mended | a scan looks once at each folder above a followed file. A stopped send with such a link to another drive reads its files again after the upgrade |
+| none; caused by the fix in 7d0c4e71 | [Revoking an overruled newcomer exited 0 and barred nobody](late-revoke-of-an-overruled-newcomer.md) | partly: commit 9f0f77b still does it | none |
+| none; caused by the fix in a6bc36ca | [A stale note of an arrival kept a cut file](stale-arrival-kept-a-cut-file.md) | mended | none |
+| new | [A hook misses a try that came before its last run in the old folder](try-before-the-last-old-run.md) | open | none |
 
 ## Before commit 9f0f77b
 

@@ -62,6 +62,8 @@ func (r *reception) judgesCuts() bool {
 
 // noteArrival notes that the destination is now this version, unless cut files may be left among the extra ones.
 func (r *reception) noteArrival(extra []string) {
+	delete(r.visited, filepath.Dir(r.dest.PartialPath())) // this receive may have made it
+
 	for _, e := range r.later { // what they had cut is back, and not by the user's hand
 		arrivalsOf(r.Home, e.ID).Forget(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
 		if e.Known {
@@ -80,7 +82,7 @@ func (r *reception) locate(v *dest.Version, m *memo.Memo) {
 	v.Arrived = slices.ContainsFunc(arrivals, r.isOut)
 	v.Tried = slices.ContainsFunc(foldersAround(placesOf(r.Home, v.ID)), r.isOut)
 	for _, folder := range arrivals { // commit 9f0f77b noted no trees
-		if !slices.ContainsFunc(trees, func(t memo.Tree) bool { return t.Holds == memo.Whole && string(t.In) == folder }) {
+		if !slices.ContainsFunc(trees, func(t memo.Tree) bool { return t.Holds != memo.Some && string(t.In) == folder }) {
 			trees = append(trees, memo.Tree{In: []byte(folder), Holds: memo.Whole})
 		}
 	}

@@ -398,7 +398,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			active = append(active, who)
 		}
 		for _, line := range lines {
-			if !line.Revoked || live && (line.Overruled || known.open.MayName(line.ID)) || e.isYetToBar(known.Record, line) {
+			if !line.Revoked || line.Overruled || live && known.open.MayName(line.ID) || e.isYetToBar(known.Record, line) {
 				active = append(active, line.ID)
 			}
 		}

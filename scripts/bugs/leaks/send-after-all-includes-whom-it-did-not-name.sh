@@ -19,7 +19,9 @@ bob=$(as bob id --json | jq -r .id); echo 1 >film; id=$(send alice film --to bob
 echo 22 >film; page alice
 api send '{"places":[{"text":"'$D/film'"}],"to":{"people":["bob","carol","dave"]},"copies":3,"keep":86400}' >/dev/null
 row '.problem.remedy == "revoked"' | jq -er .problem.error >asked && as alice revoke $id --to bob >/dev/null || exit 2
-cat asked; api transfers/1/revoked "$(jq -Rc '{shown: .}' asked)"; row '.state == "done" or .state == "failed"' >row || exit 2; cat row
+body={}; curl -sS --compressed "${url%#*}transfers.js" | grep shown: >/dev/null && body=$(jq -Rc '{shown: .}' asked) # as this program's page does
+cat asked; [ "$(api transfers/1/revoked "$body")" = {} ] || exit 2
+row '.state == "done" or .state == "failed"' >row || exit 2; cat row
 as bob receive "$(jq -r .delivery row)" --out got >/dev/null 2>&1
 cmp -s film got/film && ! grep -qE "bob|$bob" asked || { echo "nobody got the files unasked"; exit 0; }
 echo "Alice was asked only about Carol, and the revoked Bob has the files"; exit 1
