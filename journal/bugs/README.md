@@ -207,7 +207,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new; caused by a fix | [What a deputy's removal restated passed for a new decision](restatement-taken-for-a-decision.md) | partly: mended, but a recipient still sees a restated term as a change | each restatement takes one to three more of a delivery's 4,000 revocations |
 | new | [A team of one came back without its member](team-of-one-came-back-empty.md) | mended | one more statement in the revocation of a team of one |
 | new | [Going back deleted a file that the user had put back](going-back-deleted-a-restored-file.md) | mended, but for a version that was wholly undone, or finished from its plan after it had ended | a folder that can't be told from a later version may keep a cut file, which is named. Each whole receive syncs one more small file, and an update up to three |
-| new | [The run that advised putting a folder back dropped its plan](advice-to-put-a-folder-back.md) | mended for an ended delivery whose folder's name is free | none |
+| new | [The run that advised putting a folder back dropped its plan](advice-to-put-a-folder-back.md) | partly: the plan is still dropped if the delivery is live, and now and then just after its end | none |
 | new | [A send did not know the drive of a file that a followed link led to](followed-files-drive-was-unknown.md) | mended | a scan looks once at each folder above a followed file. A stopped send with such a link to another drive reads its files again after the upgrade |
 | none; caused by the fix in 7d0c4e71 | [Revoking an overruled newcomer exited 0 and barred nobody](late-revoke-of-an-overruled-newcomer.md) | partly: commit 9f0f77b still does it | none |
 | none; caused by the fix in a6bc36ca | [A stale note of an arrival kept a cut file](stale-arrival-kept-a-cut-file.md) | mended | none |
