@@ -46,11 +46,11 @@ func idOf(id identity.ID) ID { return ID(id) }
 func statusOf(s account.Status) Status {
 	return Status{
 		Delivery: DeliveryID(s.Delivery), Root: s.Root, From: ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
-		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: Holders(s.Holders),
+		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Urgent: s.Urgent, Holders: Holders(s.Holders),
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
-		Lineage: lineageOf(s.Lineage), OnlyLent: s.OnlyLent, Versions: each(s.Versions, editionOf), Others: each(s.Others, recipientOf),
+		Lineage: lineageOf(s.Lineage), OnlyLent: s.OnlyLent, Versions: each(s.Versions, editionOf), Signers: each(s.Signers, recipientOf), Others: each(s.Others, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
 		AsDeputy: s.AsDeputy, CancelledBy: partyOf(s.CancelledBy), TermsBy: partyOf(s.TermsBy),
 	}
@@ -59,11 +59,11 @@ func statusOf(s account.Status) Status {
 func (s Status) internal() account.Status {
 	return account.Status{
 		Delivery: deliveryID(s.Delivery), Root: s.Root, From: identity.ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
-		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: roster.Filter(s.Holders),
+		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Urgent: s.Urgent, Holders: roster.Filter(s.Holders),
 		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
-		Lineage: s.Lineage.internal(), OnlyLent: s.OnlyLent, Versions: each(s.Versions, Edition.internal), Others: each(s.Others, Recipient.internal),
+		Lineage: s.Lineage.internal(), OnlyLent: s.OnlyLent, Versions: each(s.Versions, Edition.internal), Signers: each(s.Signers, Recipient.internal), Others: each(s.Others, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
 		Request:  account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
 		AsDeputy: s.AsDeputy, CancelledBy: s.CancelledBy.internal(), TermsBy: s.TermsBy.internal(),
@@ -79,8 +79,8 @@ func (s Status) head() account.Status {
 func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Paused: r.Paused, HasPart: r.HasPart, Withdrawn: r.Withdrawn,
+		Link: r.Link, Owner: ID(r.Owner), Page: r.Page, Browser: r.Browser, LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
 		HasVersion: r.HasVersion, HasDelivery: DeliveryID(r.HasDelivery),
 		Reason: Reason(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: partyOf(r.AddedBy), RevokedBy: partyOf(r.RevokedBy),
@@ -90,8 +90,8 @@ func recipientOf(r account.Recipient) Recipient {
 func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Paused: r.Paused, HasPart: r.HasPart, Withdrawn: r.Withdrawn,
+		Link: r.Link, Owner: identity.ID(r.Owner), Page: r.Page, Browser: r.Browser, LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
 		HasVersion: r.HasVersion, HasDelivery: deliveryID(r.HasDelivery),
 		Reason: statement.Cause(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: r.AddedBy.internal(), RevokedBy: r.RevokedBy.internal(),
@@ -125,7 +125,7 @@ func (e Edition) internal() account.Edition {
 }
 
 func changesOf(c recipient.Changes) Changes {
-	return Changes{DeliveryID(c.Since), c.Added, c.Changed, c.Removed}
+	return Changes{DeliveryID(c.Since), c.Added, c.Changed, c.Removed, c.InFolder}
 }
 
 func custodyOf(c account.Custody) Custody {
@@ -157,19 +157,28 @@ func holderOf(h account.Holder) Holder {
 func (w Who) internal() account.Who {
 	return account.Who{
 		People: w.People, Lists: w.Lists, Teams: each(w.Teams, func(t Team) account.Team { return account.Team(t) }),
-		Links: w.Links, LinkExpires: w.LinkExpires, LinkPassphrase: w.LinkPassphrase,
+		Links: w.Links, LinkExpires: w.LinkExpires, LinkPassphrase: w.LinkPassphrase, Browser: w.Browser, BrowserPage: w.BrowserPage,
+	}
+}
+
+func whoOf(w account.Who) Who {
+	return Who{
+		People: w.People, Lists: w.Lists, Teams: each(w.Teams, func(t account.Team) Team { return Team(t) }),
+		Links: w.Links, LinkExpires: w.LinkExpires, LinkPassphrase: w.LinkPassphrase, Browser: w.Browser, BrowserPage: w.BrowserPage,
 	}
 }
 
 func inTheWayOf(e *dest.InTheWay) *InTheWay {
-	return &InTheWay{error: e, Entries: e.Entries, Extra: e.Extra, Blocked: e.Blocked}
+	return &InTheWay{error: e, Entries: obstaclesOf(e), Extra: e.Extra, Blocked: e.Blocked}
 }
 
 func differsOf(e *sender.DiffersError) *DiffersError {
 	first := e.First
+	links := account.Who{}.WithLinkTerms(first.LinkTerms)
 	return &DiffersError{
-		error: e, Delivery: DeliveryID(e.Delivery), Title: first.Title, Note: first.Note, Copies: first.Copies,
-		Holders: Holders(first.Holders), Expires: first.Expires, Keep: first.Keep, LinkExpires: first.LinkTerms.Expires, LinkPassphrase: first.LinkTerms.Locked,
+		error: e, Delivery: DeliveryID(e.Delivery), Title: first.Title, Note: first.Note, Copies: first.Copies, Urgent: first.Urgent,
+		Holders: Holders(first.Holders), Expires: first.Expires, Keep: first.Keep,
+		LinkExpires: links.LinkExpires, LinkPassphrase: links.LinkPassphrase, Browser: links.Browser, BrowserPage: links.BrowserPage,
 	}
 }
 

@@ -96,7 +96,6 @@ func TestEveryFieldIsCarriedOver(t *testing.T) {
 	carriesOver(t, custodyOf)
 	carriesOver(t, Who.internal)
 	carriesOver(t, progressOf)
-	carriesOver(t, inTheWayOf)
 	carriesOver(t, listingOf)
 	if list, _ := filled[*listing.Listing](0); !reflect.DeepEqual(list, listingOf(list).internal()) {
 		t.Error("a listing does not come back as it was")
@@ -128,8 +127,8 @@ func TestPublicTypesHaveTheJSONOfTheInternalOnes(t *testing.T) {
 }
 
 func TestAnErrorShowsWhatIsInTheWay(t *testing.T) {
-	err := public(fault.Local.Wrap(&dest.InTheWay{Entries: []int{3}}))
-	if found, ok := errors.AsType[*InTheWay](err); !ok || !reflect.DeepEqual(found.Entries, []int{3}) {
+	err := public(fault.Local.Wrap(&dest.InTheWay{Entries: []int{3}, Stamps: map[int]dest.Stamp{3: 7}, Extra: 2, Blocked: true}))
+	if found, ok := errors.AsType[*InTheWay](err); !ok || !reflect.DeepEqual(found.Entries, []Obstacle{{3, 7}}) || found.Extra != 2 || !found.Blocked {
 		t.Error("the entries are not found")
 	}
 	if _, ok := errors.AsType[*InTheWay](public(errLocked)); ok {

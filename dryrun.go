@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
-	"baton/internal/files/source"
 	"baton/internal/files/tree"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
@@ -53,7 +52,7 @@ type Rehearsal struct {
 // Rehearse returns the files that [Client.Send] would send and who would get them. It sends nothing, and o need
 // not name recipients. If an earlier delivery would make the send fail, as with a [*RevokedError] or a
 // [*DiffersError], Rehearse fails in the same way, and returns only the recipients. If it needs the record nodes
-// and they don't answer, it warns and returns the recipients that o names.
+// and they don't answer, it warns and returns the recipients that o names. It only warns of files that are being written.
 func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error) {
 	return call(ctx, c.query, func(user *account.Account) (planned Rehearsal, _ error) {
 		options, err := o.addressed(ctx, user)
@@ -67,7 +66,8 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 				return planned, err
 			}
 		}
-		files, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (*source.Source, error) { return user.Scan(ctx, options, user.Progress.Warn) })
+		options.OpenFiles = true // which warns of them at once
+		files, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Found, error) { return user.Scan(ctx, options, user.Progress.Warn) })
 		if err != nil {
 			return planned, err
 		}
@@ -102,7 +102,7 @@ func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 const recordTimeout = 5 * time.Second
 
 // foresee is like [sender.Foresee], but returns named if the record nodes don't answer.
-func foresee(ctx context.Context, user *account.Account, options sender.Options, files *source.Source, named sender.Addressees) (sender.Addressees, error) {
+func foresee(ctx context.Context, user *account.Account, options sender.Options, files sender.Found, named sender.Addressees) (sender.Addressees, error) {
 	asking, cancel := user.Progress.Limit(ctx, recordTimeout)
 	defer cancel()
 	options.Home, options.Client, options.Progress = user.Home, user.Client, user.Progress

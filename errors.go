@@ -60,9 +60,12 @@ func (e *Error) Is(target error) bool {
 	return false
 }
 
-// As lets [errors.As] find an [*InTheWay], a [*DiffersError] or a [*RevokedError].
+// As lets [errors.As] find an [*InTheWay], a [*DiffersError], a [*RevokedError], a [*NewPathsError], a
+// [*KeyChangedError] or a [*BeingWrittenError].
 func (e *Error) As(target any) bool {
-	return as(e.err, target, inTheWayOf) || as(e.err, target, differsOf) || as(e.err, target, revokedOf)
+	return as(e.err, target, inTheWayOf) || as(e.err, target, differsOf) || as(e.err, target, revokedOf) || as(e.err, target, newPathsOf) ||
+		as(e.err, target, keyChangedOf) ||
+		as(e.err, target, beingWrittenOf)
 }
 
 // as looks for a cause of type Internal in err. If it finds one and target is a *Public, it stores the converted
@@ -86,9 +89,12 @@ type DiffersError struct {
 	Copies        int
 	Holders       Holders
 	Expires, Keep time.Duration
+	Urgent        bool
 
 	LinkExpires    time.Duration // see [Who]
 	LinkPassphrase bool
+	Browser        bool
+	BrowserPage    string
 }
 
 // A RevokedError means that a new delivery was refused, because some of its recipients are revoked from an earlier
@@ -98,6 +104,33 @@ type RevokedError struct {
 	Delivery DeliveryID // the newest of the earlier deliveries
 	People   []ID
 	Links    []string // the names of the revoked links
+}
+
+// A NewPathsError means that a new version would inherit patterns, and has paths that the earlier version lacked.
+// Any of them may be an excluded file that was saved, renamed or copied. Its class is [ErrUsage]. To consent, set
+// Exclude or NoExclude in [SendOptions].
+//
+// A new version with an Exclude of its own gets this error for what only the earlier version's patterns leave out.
+// Then only NoExclude consents.
+type NewPathsError struct {
+	error
+	// Paths are all new files, links and empty folders, and whatever was left out and now has a sent file's name.
+	// Each has slashes, and begins with the package's name.
+	Paths   []string
+	Exclude []string // the inherited patterns, after any of the send's own
+}
+
+func newPathsOf(e *source.NewPathsError) *NewPathsError { return &NewPathsError{e, e.Paths, e.Exclude} }
+
+// A BeingWrittenError means that files of a send were still open for writing after a minute, or get the program's own
+// standard output or standard error. Its class is [ErrLocal]. See OpenFiles in [SendOptions].
+type BeingWrittenError struct {
+	error
+	Paths []string // on this computer
+}
+
+func beingWrittenOf(e *source.BeingWrittenError) *BeingWrittenError {
+	return &BeingWrittenError{e, e.Paths}
 }
 
 // public returns err as an [*Error], or nil.

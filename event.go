@@ -85,12 +85,15 @@ type Event struct {
 
 	Recipient *Recipient  `json:"recipient,omitempty"`
 	Unsigned  []Recipient `json:"unsigned,omitempty"` // the recipients that are overdue
-	Path      string      `json:"-"`                  // where the received package is
+	Path      string      `json:"-"`                  // where the received package or the card is
 	Title     string      `json:"title,omitempty"`
 	Name      string      `json:"name,omitempty"` // of the file or folder; like Title, only if this home knows it
+	Ref       string      `json:"ref,omitempty"`  // see [SendOptions.Ref]
 	HashList  string      `json:"mhl,omitempty"`
 	Error     string      `json:"error,omitempty"`
 	Code      int         `json:"code,omitempty"` // as in [Error]
+	Reason    CardReason  `json:"reason,omitempty"`
+	Hint      string      `json:"hint,omitempty"` // for a card, the command that lifts its hold or shows its new links
 }
 
 // An eventLine is the JSON form of an event. It encodes the path separately, since JSON can't hold every path as it is.
@@ -129,7 +132,7 @@ func (c *Client) newEvent(e watch.Event) Event {
 		Kind: EventKind(e.Kind), ID: e.ID(), Time: noticed(),
 		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Request: s.Request, Bytes: s.Bytes, Custody: s.Custody, Lineage: s.Lineage,
 		Recipient: optional(e.About, recipientOf), Unsigned: each(e.Late, recipientOf),
-		Path: e.Path, Title: cmp.Or(e.Title, label.Title), Name: label.Name, HashList: e.HashList,
+		Path: e.Path, Title: cmp.Or(e.Title, label.Title), Name: label.Name, HashList: e.HashList, Ref: account.RefOf(c.home, e.Status.Delivery),
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), shown.sizeText(), shown.sender())
 	if e.About != nil {
@@ -140,12 +143,18 @@ func (c *Client) newEvent(e watch.Event) Event {
 	} else if e.OfMember() {
 		shown.Text += ", only its signer " + e.About.ID.String()
 	}
+	if e.About != nil && e.About.Browser && shown.Kind == EventSigned {
+		shown.Text += ", in a browser"
+	}
 	if shown.Kind == EventRecipientFailed && e.About != nil && e.About.Reason != "" {
 		shown.Text += ": " + e.About.ReasonText
 	}
 	if len(e.Late) > 0 {
 		names := each(shown.Unsigned, func(r Recipient) string { return c.ownName(s.From, r) })
 		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, firstFew(names), s.Delivery.Short())
+	}
+	if shown.Kind == EventLost || shown.Kind == EventEndangered {
+		shown.Text += "; whoever has the files can run `baton heal " + s.Delivery.Short() + " PATH`"
 	}
 	if s.Delivery == (DeliveryID{}) {
 		shown.Text = fmt.Sprintf("%s: the watch", e.Kind)
@@ -304,7 +313,7 @@ func (c *Client) post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	}
 	for _, variable := range []string{
 		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + delivery, "FROM=" + from, "RECIPIENT=" + c.recipientIn(e),
-		"PATH=" + e.Path, "TITLE=" + printable.Text(e.Title), "MHL=" + e.HashList,
+		"PATH=" + e.Path, "TITLE=" + printable.Text(e.Title), "MHL=" + e.HashList, "REF=" + e.Ref,
 	} {
 		m.Env = append(m.Env, []byte("BATON_"+variable))
 	}

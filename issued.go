@@ -22,6 +22,8 @@ type Link struct {
 	// Passphrase, if set, unlocks the link. Send it through another channel than the link. See [UnlockLink].
 	Passphrase string    `json:"passphrase,omitempty"`
 	Lapses     time.Time `json:"lapses,omitzero"` // when the link stops working, unless it has been used
+	// Page is set if the link is an address that opens in a browser, on that page. It works in the program too.
+	Page string `json:"page,omitempty"`
 	// Message is a text to forward, which ends with the link and has no passphrase. A used link has none.
 	Message string `json:"message,omitempty"`
 }
@@ -53,13 +55,13 @@ func (c *Client) Links(ctx context.Context, delivery string) (Links, error) {
 func (c *Client) LastLink(ctx context.Context, delivery, name string) (Who, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Who, error) {
 		terms, err := user.Editor().LastTerms(ctx, id, name)
-		return Who{Links: []string{name}, LinkExpires: terms.Expires, LinkPassphrase: terms.Locked}, err
+		return whoOf(account.Who{Links: []string{name}}.WithLinkTerms(terms)), err
 	})
 }
 
 func (c *Client) linksOf(id deliveryID, issued []sender.Link) []Link {
 	return each(issued, func(l sender.Link) Link {
-		link := Link{Name: l.Name, Secret: l.Secret, Owner: ID(l.Owner), Passphrase: l.Passphrase, Lapses: l.Lapses}
+		link := Link{Name: l.Name, Secret: l.Secret, Owner: ID(l.Owner), Passphrase: l.Passphrase, Lapses: l.Lapses, Page: l.Page}
 		if link.Owner == (ID{}) {
 			link.Message = messageFor(l, c.home.Member.Name.Text, c.Label(DeliveryID(id)).Heading())
 		}
@@ -73,15 +75,19 @@ func messageFor(link sender.Link, from, title string) string {
 	if title != "" && link.Passphrase == "" {
 		what = `"` + printable.Text(title) + `"`
 	}
+	steps := firstSteps(link.ProgramURL) + `
+   Paste this whole message under "Receive by link".
+   Or save this message as a FILE, and run "baton receive FILE --out FOLDER".`
+	if link.Page != "" {
+		steps = "Open the link below in a browser on a computer, and not in a private window.\nIt also works in the program baton."
+	}
 	text := fmt.Sprintf(`%s has sent you %s through baton, which delivers large files. You need no account.
 
 %s
-   Paste this whole message under "Receive by link".
-   Or save this message as a FILE, and run "baton receive FILE --out FOLDER".
 
 The page shows you the files first. Downloading them signs your receipt.
 The link works only for the first computer that uses it, so keep it private.
-`, printable.Text(cmp.Or(from, "Someone")), what, firstSteps(link.ProgramURL))
+`, printable.Text(cmp.Or(from, "Someone")), what, steps)
 	if !link.Lapses.IsZero() {
 		text += deadline(link.Lapses)
 	}

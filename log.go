@@ -176,6 +176,10 @@ func signedLog(ctx context.Context, user *account.Account, ids []deliveryID) (Lo
 	}
 	user.Progress.Phase("reading the records", 0)
 	logs, historian := make([]Log, len(ids)), &account.Historian{Account: user, Viewer: viewer, Noted: noted}
+	if err := historian.Recall(ctx, len(ids)); err != nil {
+		return nil, err
+	}
+	defer historian.Keep()
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(atOnce)
 	for i, id := range ids {

@@ -27,7 +27,7 @@ type Mail struct {
 var hookEvents = []EventKind{
 	EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded, EventBlocked, EventUnblocked, EventHookLate, EventHookFailed,
 	EventHandedOff, EventCollected, EventSigned, EventRecipientFailed, EventRevoked, EventOverdue, EventDelivered, EventCancelled, EventExpired,
-	EventSafe, EventShort, EventEndangered, EventLost, EventUnknown,
+	EventSafe, EventShort, EventEndangered, EventLost, EventUnknown, EventWaiting, EventHeld,
 }
 
 func (m Mail) isSet() bool { return len(m.To)+len(m.Events) > 0 || m.From+m.Server+m.Password != "" }
@@ -65,6 +65,8 @@ func (m Mail) compose(message notify.Message) (subject, text string, _ error) {
 		field("From", e.sender())
 		field("Size", e.sizeText())
 		field("Delivery", e.Delivery.String())
+	} else if heading != "" {
+		subject += fmt.Sprintf(": %.100s", heading)
 	}
 	if len(people) > 0 {
 		subject += " (" + Names(people) + ")"
@@ -74,6 +76,7 @@ func (m Mail) compose(message notify.Message) (subject, text string, _ error) {
 	}
 	field("Path", printable.Text(e.Path))
 	field("Error", e.Error)
+	field("Hint", e.Hint)
 	field("Noticed", e.Time.Local().Format(time.RFC1123))
 	return subject, e.Text + "\n\n" + body.String(), nil
 }

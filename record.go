@@ -24,6 +24,8 @@ type Status struct {
 	// so has a proof; see [Status.HasSize].
 	Bytes  int64 `json:"bytes"`
 	Copies int   `json:"copies"`
+	// Urgent says that the sender has asked the recipients to fetch it first.
+	Urgent bool `json:"urgent,omitempty"`
 	// Holders are the only relays that may hold the delivery, if the sender has set a restriction.
 	Holders Holders `json:"held_only_on,omitzero"`
 
@@ -60,10 +62,12 @@ type Status struct {
 	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no timestamps
 
 	Lineage
-	// Versions are the versions of the package that the user may see, oldest first. Others are people who have
-	// signed for one of those versions, and are not among Recipients. These two fields and [Recipient.HasVersion]
-	// are set only in the status of a single delivery and in a [Report].
+	// Versions are the versions of the package that the user may see, oldest first. Signers has one entry for each
+	// key that has signed for any of them, and is the same in the status of each version. A signer is Revoked if the
+	// version that it has, or the last one that names it, revokes it. Others are the signers that are not among
+	// Recipients. These fields and [Recipient.HasVersion] are set only in the status of a single delivery and in a [Report].
 	Versions []Edition   `json:"versions,omitempty"`
+	Signers  []Recipient `json:"signers,omitempty"`
 	Others   []Recipient `json:"others,omitempty"`
 
 	// Partial says that Recipients holds only the reader's own entries. The delivery may have other recipients.
@@ -80,7 +84,7 @@ func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
 // A delivery that was cancelled, replaced or never handed off has none.
 func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), recipientOf) }
 
-// Having returns the recipients for whom version is the latest that they have signed for.
+// Having returns the Signers for whom version is the latest that they have signed for.
 func (s Status) Having(version DeliveryID) []Recipient {
 	return each(s.internal().Having(deliveryID(version)), recipientOf)
 }
@@ -123,10 +127,15 @@ type Recipient struct {
 	// Stalled says that the recipient is receiving, but has reported no progress for a long time: half an hour, on
 	// most networks.
 	Stalled bool `json:"stalled,omitempty"`
+	// Paused says that the recipient is receiving, and that its download waits in its queue. It is never Stalled too.
+	Paused bool `json:"paused,omitempty"`
+	// HasPart says that the recipient's latest download was of some chosen files, and has finished. Its State is
+	// receiving, and it is never Stalled.
+	HasPart bool `json:"has_part,omitempty"`
 	// Withdrawn says that the recipient has no valid invite left. For an unused link, it says that of the deputy
 	// who made it, and the link is then void. It is set only for the sender, in the status of a single delivery.
 	Withdrawn bool `json:"withdrawn,omitempty"`
-	// HasVersion is the latest version of the package that the recipient has signed for, if there are several.
+	// HasVersion is the latest version of the package that the key ID has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
 	// HasDelivery is the id of that version. Two corrections that were sent at the same time have the same version number.
 	HasDelivery DeliveryID `json:"has_delivery,omitzero"`
@@ -137,6 +146,11 @@ type Recipient struct {
 	// LinkLapses is when the link stops working if it is still unused. Lapsed says that this has happened.
 	LinkLapses time.Time `json:"link_lapses,omitzero"`
 	Lapsed     bool      `json:"lapsed,omitempty"`
+	// Page is the address of the page on which the sender has let a browser use the link.
+	Page string `json:"page,omitempty"`
+	// Browser is the word of the link's owner that it is a browser. Its receipt then means that the files were
+	// saved and checked, and not that they were synced to the disk.
+	Browser bool `json:"browser,omitempty"`
 }
 
 // Since returns when r got its Standing.

@@ -52,10 +52,11 @@ func (c *Client) IDs(ctx context.Context) ([]DeliveryID, error) {
 // Judge returns statuses, with Custody set for each delivery that the relays should be holding. It asks a sample
 // of the holders, and the keepers for the rest, whose knowledge may be two minutes old. It keeps asking for 9 s in
 // all, plus the time that the answers take. Any delivery that it has not judged by then is [Unknown].
+// Several statuses are judged from the keepers' summaries where those show no danger, which moves far fewer bytes.
 func (c *Client) Judge(ctx context.Context, statuses ...Status) []Status {
 	judged := each(statuses, Status.internal)
 	_, _ = call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) { // a client that is locked has no statuses
-		user.Judge(ctx, judged)
+		user.JudgeList(ctx, judged)
 		return none, nil
 	})
 	return each(judged, statusOf)

@@ -39,6 +39,9 @@ type Changes struct {
 	Added   []string   `json:"added"`
 	Changed []string   `json:"changed"`
 	Removed []string   `json:"removed"`
+	// InFolder says that the receive has updated a folder, and that these are the changes there. They differ from the
+	// sender's if the folder did not hold just the earlier version.
+	InFolder bool `json:"in_folder,omitempty"`
 }
 
 // checkReplaces validates the options that refer to an earlier version.
@@ -65,9 +68,14 @@ func (o SendOptions) inherit(ctx context.Context, user *account.Account, options
 	if options.Replaces, err = user.Find(ctx, o.Replaces); err != nil {
 		return err
 	}
+	if o.ApproveNewPaths != nil {
+		if err := user.Editor().AskAboutNewPaths(ctx, options, o.ApproveNewPaths); err != nil {
+			return err
+		}
+	}
 	return user.Editor().Inherit(ctx, options, sender.Unstated{
 		Copies: o.Copies == 0, Expires: o.Expires == 0 && !o.NeverExpires,
-		Title: o.Title == "" && !o.NoTitle, Note: o.Note == "" && !o.NoNote, Exclude: len(o.Exclude) == 0 && !o.NoExclude,
-		LinkExpires: o.To.LinkExpires == 0 && !o.LinksNeverExpire, LinkPassphrase: !o.To.LinkPassphrase && !o.NoLinkPassphrase,
+		Title: o.Title == "" && !o.NoTitle, Note: o.Note == "" && !o.NoNote, Exclude: len(o.Exclude) == 0 && !o.NoExclude, LeftOut: !o.NoExclude && o.ApproveNewPaths == nil,
+		LinkExpires: o.To.LinkExpires == 0 && !o.LinksNeverExpire, LinkPassphrase: !o.To.LinkPassphrase && !o.NoLinkPassphrase, Page: !o.NoBrowser,
 	})
 }

@@ -18,6 +18,10 @@ type Who struct {
 	LinkExpires time.Duration
 	// LinkPassphrase gives each of those links a generated [Link.Passphrase].
 	LinkPassphrase bool
+	// Browser makes those links open in a browser too, on the network's page. BrowserPage does so on the page at that
+	// address. Whoever serves the page can read the delivery, and sign for these recipients.
+	Browser     bool
+	BrowserPage string
 }
 
 // HasGroups reports whether w has groups or lists, and so may stand for other people at another time.
@@ -59,4 +63,14 @@ func (c *Client) OtherNames(name, id string) ([]string, error) {
 	}
 	contacts, err := c.home.Contacts()
 	return contacts.OtherNames(name, parsed), public(err)
+}
+
+// Namesakes returns the contacts whose names differ from name only in case, and that stand for another id than id.
+func (c *Client) Namesakes(name, id string) ([]string, error) {
+	parsed, err := identity.ParseID(id)
+	if err != nil {
+		return nil, public(err)
+	}
+	contacts, err := c.home.Contacts()
+	return contacts.Namesakes(name, parsed), public(err)
 }

@@ -8,14 +8,49 @@ Many pages end with their subject's rules in detail, which the manual only outli
 
 - [bugs](bugs/README.md): one page for each cause, with its state and what its fix cost.
 - [cost-of-the-fixes](cost-of-the-fixes.md): sends, corrections and updates, timed against commit 9f0f77b.
+- [last-wrong-answers](last-wrong-answers.md): a verdict from standbys alone, a checker's mistake, and which known issues were limits.
 - [weakened-promises](weakened-promises.md): which of the promises that were weakened are bugs, and why the others stand.
+- [measuring-control-traffic](measuring-control-traffic.md): the storm's driver, the figures before any cure, and the trials that did and did not end the jam.
+- [record-nodes-at-scale](record-nodes-at-scale.md): summaries, editions of the roster, classes of callers, and what a record node still costs.
+- [calm-keepers](calm-keepers.md): standbys, the roll call as the first announcement, a relay's life in its boot, and what is left of the jam.
 - [hundred-relays](hundred-relays.md): fault runs on 104 relays, and upgrades of a busy network.
 - [changes-in-detail](changes-in-detail.md): every change and fix of each release, which the changelog only sums up.
 - [refused-work](refused-work.md): the work that failed CI, and where it is kept.
 
+## Rules in place of guesses
+
+- [keeping-old-files](keeping-old-files.md): an update moves what it takes away.
+- [consent](consent.md): what a user's yes to replacing files covers.
+- [inherited-patterns](inherited-patterns.md): one rule for new paths, in place of four guesses.
+- [two-readings](two-readings.md): when a pattern such as `Reel [v2]` is refused.
+- [open-files](open-files.md): a send waits a minute for a writer.
+- [changed-keys](changed-keys.md): a new version asks about a contact's new key.
+- [one-form-for-a-send](one-form-for-a-send.md): one form for both kinds of send.
+- [who-has-which-version](who-has-which-version.md): receipts are credited by key.
+- [removal-writes-nothing](removal-writes-nothing.md): the sender decides on a removed deputy's begun edits.
+- [moved-hooks](moved-hooks.md): which events a hook gets in a new folder.
+- [advice-for-a-loss](advice-for-a-loss.md): what baton says of a lost delivery.
+- [links-of-several-networks](links-of-several-networks.md): one key for several networks.
+- [file-under-its-name](file-under-its-name.md): a node reads its last write back by name before it vouches for a file.
+- [lease-for-each-download](lease-for-each-download.md): a download's finish ends its own lease.
+- [sharing-a-measured-line](sharing-a-measured-line.md): a crowded uplink is shared at the rate that peers acknowledge.
+- [rates-name-their-unit](rates-name-their-unit.md): a rate says whether it is in bits or bytes.
+- [reporting-holders](reporting-holders.md): a recipient reports a holder only on evidence.
+- [spread-over-regions](spread-over-regions.md): repair keeps a lot's copies in more than one region.
+- [shock-recovery](shock-recovery.md): repair and admission after a third of the relays have vanished.
+- [shrinking-network](shrinking-network.md): what repair does when the relays can't hold what was promised.
+- [rolling-updates](rolling-updates.md): a relay that is soon back counts only for its minutes.
+- [cost-of-the-rules](cost-of-the-rules.md): these rules and the seam, timed against f6dab36.
+- [pinning-f6dab36](pinning-f6dab36.md): the stored data of that release.
+- [outside-services](outside-services.md): webhooks, mail, proxies and routers against their specifications.
+
 ## Formats and files
 
+- [buckets](buckets.md): sending from S3 and receiving into it, what a rerun may trust, and updates that lose nothing.
+- [sources-and-destinations](sources-and-destinations.md): the seam for buckets and browsers, and a horizon for the download.
+- [format-3](format-3.md): turning a format on while some relays are old.
 - [geometry](geometry.md): pieces of 1 MiB, in lots of up to 256.
+- [shapes](shapes.md): 16+5, 50+9, 64+6 or 80+16, by the size of the package and of the network.
 - [stripe-width](stripe-width.md): stripes of 64+6 lots, not 128+8.
 - [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
@@ -33,6 +68,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.
 - [why-a-receive-failed](why-a-receive-failed.md): how a failure gives its reason in a statement that can have no new field.
 - [gateways](gateways.md): one name on port 443 for a whole network: how gateways are named, who may pass, and what it costs.
+- [receiving-in-a-browser](receiving-in-a-browser.md): what the page signs for, why it overwrites nothing, and where its time goes.
+- [browser-links](browser-links.md): WebSockets at gateways, the list for browsers, the signed choice of a page, and corrections.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
@@ -58,6 +95,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [long-sends](long-sends.md): where a send of hours lost its last 6%, and sending with few connections.
 - [slow-holders](slow-holders.md): relieving a holder that falls behind, and sending at 10 Gbit/s.
 - [slow-relays](slow-relays.md): moving all the lots of a relay that holds rows up.
+- [last-percent](last-percent.md): where a send's last seconds go beside a crowd, and a download that churned its connections.
 - [double-load](double-load.md): the bound of `long-double`, and how one reboot jams nearly full relays.
 - [late-holders-excuse-each-other](late-holders-excuse-each-other.md): a send that stood still under those rules, and a check of the tests that changed with them.
 - [one-clock](one-clock.md): how a sender judges slow holders without feeding a jam.
@@ -92,11 +130,16 @@ These are gone, but their lessons shaped the present one.
 - [swarm](swarm.md): pushing or pulling between holders.
 - [fetching](fetching.md): when a recipient asks a second holder.
 - [far-links](far-links.md): filling a long, lossy link.
+- [pool-by-uplink](pool-by-uplink.md): a crowd's pool follows the lines, and is used in two halves.
+- [ten-gigabit](ten-gigabit.md): a sink for 10 Gbit/s, a collector with no room, parity in the cache, and why a send ends idle.
+- [where-the-time-goes](where-the-time-goes.md): the main job on 150 machines, beside its limit, and its hard cases.
+- [where-the-time-goes-2](where-the-time-goes-2.md): the same table with a wider pool and the new shapes, on busier machines.
 - [peak](peak.md): the first measurements of stretch under load.
 
 ## Placement, admission and repair
 
 - [placement](placement.md): choosing holders by cost, and a fair share for each volunteer.
+- [rank-by-column](rank-by-column.md): stripes share their rankings, which bounds a delivery's holders.
 - [placement-by-load](placement-by-load.md): picking by weight, not by live load.
 - [handoff-spread](handoff-spread.md): a small package lies on fewer relays.
 - [regions](regions.md): a restriction is a smaller roster.
@@ -107,7 +150,11 @@ These are gone, but their lessons shaped the present one.
 - [lazy-repair](lazy-repair.md): mending at the first missing copy, not the second.
 - [waves](waves.md): the order of repair after a wide outage.
 - [doubled-churn](doubled-churn.md): last copies first at every step, why eight keepers did worse than one, and admitting by the reachable relays' uplinks.
+- [level-repair](level-repair.md): why repair fell by half with the lines idle, and how full it may make a relay.
+- [joint-rebuilds](joint-rebuilds.md): one relay rebuilds all that a stripe lacks, from one reading.
 - [surplus](surplus.md): when a relay may delete an extra copy.
+- [healing](healing.md): making missing lots again from the files, for a sender or a recipient.
+- [measured-lines](measured-lines.md): only a test upload sets a relay's measured speed.
 
 ## Hostile members
 
@@ -154,23 +201,31 @@ These are gone, but their lessons shaped the present one.
 - [merges](merges.md): no record or standing stops a merge, and the search for those that could.
 - [record-store-damage](record-store-damage.md): checksums for every row, and a change of epoch that ignores age.
 - [receipt-cost](receipt-cost.md): a receipt costs the same among a thousand recipients.
+- [reading-only-what-is-new](reading-only-what-is-new.md): a large record or a long log costs only what has changed.
 - [ten-years](ten-years.md): a million finished deliveries on record.
 - [limits-and-age](limits-and-age.md): deadlines that follow bytes, and the search for those that don't.
 
 ## What users see
 
 - [users-manual](users-manual.md): a page for each reader, and where the figures for volunteers come from.
+- [a-short-manual](a-short-manual.md): main rules for users, and the rare ones for developers.
 - [studio-workflow](studio-workflow.md): lists, unattended receiving, hooks, hash lists and key backups.
+- [sending-by-itself](sending-by-itself.md): when a card is finished, never sending it twice, and an idle cost that does not grow.
+- [one-queue](one-queue.md): a queue across processes with no leader, limits that change, urgent and paused.
+- [for-programs](for-programs.md): progress as JSON, and refs that make a repeat harmless.
 - [web-page](web-page.md): who can drive the page, and keeping it quick.
 - [public-package](public-package.md): one Go package under the commands and the page.
 
 ## Testing and measuring
 
 - [baseline](baseline.md): the figures of the first working build, commit 1233a49.
+- [figures-up-to-f6dab36](figures-up-to-f6dab36.md): the last figure for each goal up to that release, with its method.
 - [earlier-figures](earlier-figures.md): the runs of earlier commits and for earlier goals, with their methods.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
+- [chance-failures](chance-failures.md): tests that failed now and then, with each one's rate, cause and fix, and how to find thin margins.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
+- [fewer-scripts](fewer-scripts.md): why the bugs' scripts failed by chance, their prelude, and the Go test that took the place of each dropped one.
 - [review-of-converted-scripts](review-of-converted-scripts.md): whether the tests that replaced 200 scripts fail when their bugs are put back.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
@@ -183,6 +238,7 @@ These are gone, but their lessons shaped the present one.
 - [bookkeeping](bookkeeping.md): what broke at 500, 2,000 and 18,000 relays.
 - [scale](scale.md): what broke on 10, 100 and 1,000 machines.
 - [rig](rig.md): one rig for real processes, from one machine to 1,000.
+- [fleets](fleets.md): the peak with a core for each relay, a restart of 336 relays, and why the control calls only halved.
 
 ## Reviews
 

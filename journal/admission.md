@@ -1,7 +1,7 @@
 # Admission
 
 The problem: fill most of the network, and still be able to finish and repair all that was
-admitted. [Custody](../docs/custody.md#admission) has the rules.
+admitted. [Custody](../docs/design/custody.md#admission) has the rules.
 
 ## How much to promise
 

@@ -84,7 +84,7 @@ The model can now limit a node's callers, and `TestSendsEndAmongRelaysThatAreSho
 
 ## The second run
 
-It had the same workload, seed and number of machines, and the same program but for these mends. So the prediction stood. [Performance](../docs/performance.md#300-senders-on-60-relays) has the figures.
+It had the same workload, seed and number of machines, and the same program but for these mends. So the prediction stood. [Performance](figures-up-to-f6dab36.md#300-senders-on-60-relays) has the figures.
 
 All 300 sends ended. In the first three minutes, closings made holders fall out about 600 times a minute, against 5,400 to 8,100. From the peak on the relays were at their limit again, and long sends took twice their need.
 The send of 20 GB had put 96% after about four minutes, and needed six more for the rest.

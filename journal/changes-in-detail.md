@@ -2,6 +2,101 @@
 
 The [changelog](../CHANGELOG.md) has each release's upgrade steps and main changes. This page keeps the full lists, with every fix, as they were written at the time. [The bugs' pages](bugs/README.md) have the causes.
 
+## Commit f6dab36
+
+### Lost data
+
+- An update replaces or deletes only files that have an earlier version's bytes. It could replace your own file, or another sender's delivery. `receive --replace PATH` names any other file that may go. Go's `Replace` and the page's **Replace them** delete nothing.
+- An update ends wholly old or wholly new. The next `receive` finishes a killed one, even after a cancel, or takes it back if you have restored files.
+- An update keeps a cut file that you have put back, also after you move or copy the folder, take a part, or go back a version.
+- Relays whose hours end together no longer rest with a delivery's only copies. A drain no longer says "safe to delete" at the start of a rest, or on a withdrawn relay.
+- `network withdraw` refuses a relay that has not drained, since it may hold a delivery's last copies.
+- A relay that hands its lots on at the end of its hours keeps enough of its monthly limit for that.
+- A network of over 16 volunteers promises less, so that it survives days of doubled churn.
+- Beside a crowd of recipients, repair gets about 70% of a holder's uplink, so downloads from that holder are slower meanwhile.
+- A relay whose deliveries all ended while its own folder was read-only starts again without `relay restore`.
+- `deputy remove` overrules a deputy's unfinished edits. It could bring a failed cancel to life. For later versions, what it restates counts as no new `add`, `revoke` or `expire`. That needs no upgrade of the record nodes, but until they have it, they count `--keep` anew from the removal, and so delete later than `status` says.
+- A delivery keeps waiting for a link that a withdrawn deputy made.
+- No data is deleted under a download by a shorter `--keep`, by a second receive with the same key, or within 30 minutes of its stop. So even a tiny package with `--keep 0` stays for up to 45 minutes after its download.
+- `widen` also widens the data that a correction borrows.
+- A correction inherits the longer of the original and the present terms, and a restarted send keeps its terms.
+- A send checks its source and its borrowed data again at the handoff.
+- `receive` exits 5 if another program keeps touching the files. It could sign for wrong bytes.
+- On a drive without reliable change times, `receive` reads the files once more under their final names before it signs. That takes longer.
+- Every recipient of a correction can fetch it, also one who was added early, is behind a gateway, or has little spare room and a slow holder.
+- On Windows, the last rename replaces no file that has just appeared.
+- A send and a relay notice a missing drive also if `/etc/fstab` names its mount point through a symlink.
+
+### Files that reached the wrong people
+
+- `revoke` covers every correction whose send has not ended. A group, a link or a later version no longer undoes a revocation, and neither does a restored home.
+- A correction inherits `--exclude` and its links' protections, and no recipient whom a former deputy added.
+- A correction that is given `--regions` still inherits `--volunteers`, and the reverse. A team that is revoked by its name is refused in any later send of those paths.
+- With `--follow-links`, a send knows the drive of a linked file. It could mix two versions of that file, send it to a revoked recipient, or miss that its drive is away.
+- `--exclude` is checked against symlinks in excluded folders, and against followed ones. A correction stops if excluded files may have moved, or have been renamed or copied.
+- A send of several paths leaves out the resource fork of an excluded one.
+- A send that is paused past its expiry exits 1, and makes no second delivery.
+- `--void-deputies` works for every member, and a stopped `deputy add` leaves no hidden deputy.
+- A list of recipients can't send to a contact's old id under another spelling of the name.
+- No piece of a restricted delivery passes a relay or gateway outside its regions. A spare key's folder gives no volunteer's name twice, and brings back no removed gateway.
+- A restored or copied operator's folder gives no volunteer's name twice, and a restored invite key spoils no unused invite that this release has signed.
+- A correction that cuts most of the earlier version no longer keeps that data on the relays.
+- A correction no longer waits for minutes while relays fail in turn.
+- The page's **Send after all** overrides only the revocations that it names, also if another tab has resumed the row. In Go that is `SendOptions.Despite`.
+- One recipient can't use up a relay's monthly limit.
+- A slow paste no longer spills a link into the shell, and Go's logs leave out lists of links. Another user's words stay out of an event's `text`.
+
+### Wrong answers and hangs
+
+- A send that no gateway may carry leaves its upload link unused, so another computer can still use the link.
+- The list of changes is what happened on the disk, however many runs the update took.
+- `watch --once` reports the same events as a running watch, and keeps its timeout.
+- A team's second revocation has an event, and `received` tells of a correction that came during the download. A second `arrived` has a new id in another folder too. After the upgrade, a team whose members were revoked at different times can get its `revoked` event once more.
+- A team of one that this release has revoked by its name comes back with its member when it is added again.
+- A correction inherits the patterns of a rerun that gave others.
+- Recipients report holders that are silent or send wrong bytes, so `status` no longer calls those copies safe.
+- An `add` or `revoke` that the end of a delivery has overtaken leaves the record as it was.
+- A deputy who is removed during her edit exits 0 if it is in effect. Her overruled `cancel` stays dead if she is named again.
+- Revoking the person who used a house's link no longer keeps that house's other members out of later versions.
+- `proof`, `verify`, `report`, events and the page no longer call a send empty that has only made its offer.
+- A clock that is set as a transfer begins misdates nothing, and `log` puts `collected` before `signed` whatever their dates.
+- Queries keep their time limit on a machine that is too busy to run them.
+- `deputy add` ends a stopped `cancel` that her removal has missed. That needs upgraded record nodes.
+- A correction of several paths, or with `--name`, inherits its recipients.
+- A send that can never fit its quota cancels no upload and uses no upload link. One lying record node no longer fails a send by such a link, and `request` warns of a region with no relay.
+- A correction is no longer called replaced by itself, and two that end together draw a warning.
+- A link is found beside a preview of it, and after an editor has changed its hyphens.
+- A busy gateway shares its bytes and connections evenly, so it no longer shuts out a latecomer.
+- Transfers work through a proxy that limits connections.
+- UPnP maps the port on the line that the router uses.
+- A link's receive with a short `--timeout` works with old relays.
+- A refused mail password rests for 15 minutes, and mail works with strict servers.
+- `network status` counts corrections whose borrowed data is lost, and keeps exiting 75 while no relay is left.
+- A wrong clock no longer silences `overdue`, shortens an invite or lets a stale copy of a relay win. Go has `LogOptions.MaxAge`, which counts by the record nodes' time.
+- A repeated `add` gives its link its whole time, and restarts of record nodes no longer keep data past its expiry.
+- `doctor`, `/healthz` and the alerts see more of what stops a node. `doctor` passes a record node or gateway whose router has no NAT loopback.
+- The alerts see a record node that takes no new connections, and lots that were missing at a relay's start. A record node whose store is gone no longer counts as up.
+- A relay's `status`, `drain`, `backup`, `doctor` and `/healthz` answer while its store hangs.
+- A rerun of `relay drain` exits 0 if the drain has ended meanwhile.
+- Invites name the newest gateways, and `network withdraw` works through one.
+- A record node exits if its database is damaged while it runs.
+- A few senders' many small deliveries no longer keep other senders off a relay with a slow disk.
+- New sends wait while the relays' connections are taken, and then begin in steps. A relay hands on what is above a lowered `--capacity`.
+- A drain ends while other relays keep leaving. Keepers order no needless repairs after a relay has lost the same lots twice.
+- A middle relay stops though a relay behind it has frozen.
+- A running `watch` reads `--smtp-password-file` again for each mail.
+- A webhook that times out is retried on a new connection, also with HTTP/2.
+- `key restore` gives a home that has lost its key file that key back, and leaves its other files.
+- `received` has a new `id` when the same watch receives a delivery again in another folder.
+- A hook that moves to a new folder hears of what a run without it has received there.
+- A running `watch` deletes the partial data of a delivery that ended while its drive was away, once the drive is back.
+- A middle relay with a monthly limit passes traffic on at its usual speed while it can spare that.
+- When a proxy's password has lapsed, three connections find that out, and no longer all that are being opened.
+- The page keeps a stopped correction's row after its handoff, so that **Resume** can mark the earlier version. A second **Edit** keeps the people whom the first added.
+- Nobody is advised to widen a delivery that came by an upload link.
+- The page offers the folder that has your copy, names a new version's true recipients, and can widen versions that share data.
+- One sender's small deliveries no longer shut other senders out of a relay with a slow disk.
+
 ## After commit b613c1b
 
 ### Sending
@@ -10,8 +105,8 @@ The [changelog](../CHANGELOG.md) has each release's upgrade steps and main chang
 - `baton send --replaces` sends [a correction](../docs/versions.md) as the next version of a delivery. `status`, the page and the report say who has which version, and `receive --overwrite` turns the earlier copy into the new one. While the relays keep the earlier version, only what has changed is uploaded; after that, `--changes-only` does the same for recipients who have signed. Both need an earlier version that this release has sent.
 - A send keeps 27 MB for each TB in the home, to recognize those bytes in a later version. An upload that an earlier release began reads again what it had sent.
 - A house with no invite can send its work back by an [upload link](../docs/guide.md). See `baton request`, `baton requests`, `send --request` and `watch --requests`; Request files and Send by link on the page; and `Client.Request` and `SendOptions.Request` in Go. The link's maker can `cancel` what comes by it.
-- In an overloaded network, keepers [wait longer for a send that still makes progress](../docs/custody.md), so fewer copies are made twice.
-- A send [replaces a relay that falls behind](../docs/data-path.md) during the upload, and waits less at 100%. Above 2 Gbit/s it may keep up to a second of its link in memory, and 1 GiB at most.
+- In an overloaded network, keepers [wait longer for a send that still makes progress](../docs/design/custody.md), so fewer copies are made twice.
+- A send [replaces a relay that falls behind](../docs/design/data-path.md) during the upload, and waits less at 100%. Above 2 Gbit/s it may keep up to a second of its link in memory, and 1 GiB at most.
 - A send from a share [reads its source for the second time](../docs/files.md) during the upload, and `--mhl` adds no read. The time left includes that reading.
 - `send --portable` refuses symbolic links, and names that Windows or macOS can't hold, before the upload. The page has a box for it, and Go has `SendOptions.Portable`.
 - A `failed` recipient [tells the sender why](../docs/scripting.md), in `status`, events, the report and the page. In Go that is `Recipient.Reason`. Record nodes need no upgrade for it.
@@ -41,7 +136,7 @@ The [changelog](../CHANGELOG.md) has each release's upgrade steps and main chang
 - Transfers take [less CPU](../docs/performance.md) on ordinary links. On Linux, a long receive takes about a third less, and senders and relays about a tenth less.
 - A send moves all the lots of a relay that [slows down](../docs/performance.md) while the upload runs, so it waits less at its end.
 - A download can fill a link of 10 Gbit/s from many slower relays. Above 6 Gbit/s its memory grows with the rate, to about 600 MB of buffers at 10, and 1 GiB at most.
-- A download fetches from outbound-only relays directly, by [hole punching](../docs/custody.md). It listens on no port, and works as before where a proxy or a firewall prevents that. A firewall's log may show outbound connections to high ports of volunteers' home addresses.
+- A download fetches from outbound-only relays directly, by [hole punching](../docs/design/custody.md). It listens on no port, and works as before where a proxy or a firewall prevents that. A firewall's log may show outbound connections to high ports of volunteers' home addresses.
 - `show LINK` and `show FILE` list the sender, title, note and files, also in a new home, and neither use the link nor sign. The page looks first too, and Go has `Client.Look`. `show` now names the sender. [A look leaves no trace](../docs/promises.md).
 - A receive whose destination is too small or in the way no longer uses up its link. In Go, `Client.UseLinkFor` makes that trial with no download.
 - A link has at most 300 characters, and neither links nor invites grow when the network changes. In Go, `Visit` now fetches the network's file, and `VisitContext` takes a context.
@@ -80,7 +175,7 @@ The [changelog](../CHANGELOG.md) has each release's upgrade steps and main chang
 - `inbox`, `sent` and `status` show titles and names before ids. `sent` names who has not signed, and `--unsigned` lists only those deliveries, as a tick on the page does.
 - `kept_until` counts from the last receipt, naming or revocation, as the record nodes do. A revoked signer is shown with the time of the revocation. JSON has the new `keep_from`, `expires_seconds` and `revoked_at`.
 - `add` and a repeated `send` say that a link is used, and no longer print it as new. `contact add` warns if the id already has another name.
-- Every verdict says [what was checked and when](../docs/custody.md): in `status`, `custody`, `network status`, the page, and as `checked` in JSON and Go. Queries no longer wait up to 4 s for holders to read.
+- Every verdict says [what was checked and when](../docs/design/custody.md): in `status`, `custody`, `network status`, the page, and as `checked` in JSON and Go. Queries no longer wait up to 4 s for holders to read.
 - A holder whose scrub is two days overdue counts as no copy, and is replaced.
 - A holder that refuses a recipient for two minutes gets its lots one more copy, and the verdict names the report.
 - Relays can no longer hide a loss from the operator by refusing audits.
@@ -94,12 +189,12 @@ The [changelog](../CHANGELOG.md) has each release's upgrade steps and main chang
 - A network can have [gateways](../docs/operators.md): see `baton gateway`, `baton network gateways`, `dev up --gateway` and the unit `baton-gateway`. `network status` and `doctor` check them.
 - An outbound-only relay now serves recipients directly, once it and two of its middle relays are upgraded. So it sends more, within its limits, and its recipients learn its IP address. `relay status` says [whether that works](../docs/operators.md).
 - Repair bears far more churn. On a busy relay, last copies and rebuilds overtake other repair, and keepers no longer order a late copy eight times.
-- A network [admits](../docs/custody.md) no more than its reachable relays' uplinks can keep repaired. That matters where over a fifth of the uplink is outbound-only and the disks are large. Deliveries that were admitted before stay. To get the room back, have more volunteers open a port.
+- A network [admits](../docs/design/custody.md) no more than its reachable relays' uplinks can keep repaired. That matters where over a fifth of the uplink is outbound-only and the disks are large. Deliveries that were admitted before stay. To get the room back, have more volunteers open a port.
 - A relay lists the lots that it has signed for beside its key. It does not start if it finds none of them, or if a drive of its store is in `/etc/fstab` and not mounted. What else an old copy of its store lacks shows as [missing lots](../docs/operators.md) in `relay status`, `doctor` and `baton_relay_missing_lots`, and holds up a drain. Backups have the list.
 - Copies that a sender uploads beyond a tenth more than it asked for count against its quota.
 - A change of record nodes waits for four of the five old ones, or six of seven, so that a liar and an old disk can't hide a write. `record approve --rescue` goes on with one fewer.
 - Admission promises recipients only the reachable relays' uplink. Where many relays are outbound-only, offers after a delivery to many recipients wait longer.
-- Record nodes that are short of CPU [serve callers in turn](../docs/record.md), and tell the rest that they are busy. Before, nearly all of a crowd's queries gave up.
+- Record nodes that are short of CPU [serve callers in turn](../docs/design/record.md), and tell the rest that they are busy. Before, nearly all of a crowd's queries gave up.
 - A removed record node erases its key once the others have taken over, and `network change --add` refuses its card.
 - `network status` calls the relays unknown while too few record nodes answer. A command that gives up because none answers names `network update`.
 - `record set --addr` [moves a record node](../docs/operators.md) to another host or port.
@@ -111,7 +206,7 @@ The [changelog](../CHANGELOG.md) has each release's upgrade steps and main chang
 ### For developers
 
 - The Go package declares all of its own types, so `go doc baton Status` shows the fields, and an internal change no longer changes the API.
-- Epochs, and statements that need votes, may carry [optional fields](../docs/formats.md) that readers skip.
+- Epochs, and statements that need votes, may carry [optional fields](../docs/design/formats.md) that readers skip.
 - Tests pin the stored data of commit b613c1b, and the upgrade from it.
 
 ## Commit b613c1b

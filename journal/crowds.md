@@ -2,7 +2,7 @@
 
 A crowd is 40 recipients who fetch one package at once, at 1 Gbit/s each. Among 2,000 modelled relays, recipients began to wait when they took 10 to 14% of the relays' uplink. The reachable links would allow 38%.
 
-All figures here are modelled, by `batonlab seeded rush`. [Performance](../docs/performance.md#crowds) has the current ones.
+All figures here are modelled, by `batonlab seeded rush`. [Performance](figures-up-to-f6dab36.md#crowds) has the current ones.
 
 ## The yardstick
 

@@ -129,4 +129,4 @@ Seed 9201 ran at commit ec853045, and the others with the two changes to repair 
 - No run with outbound-only relays had an attack.
 - In the simulator a rebuild reads only from reachable holders while it can, though a real reachable mender may call the others back. Modelling that might allow a higher bound. It was not tried.
 
-[Performance](../docs/performance.md#durability-simulated) has the current figures.
+[Performance](figures-up-to-f6dab36.md#durability-simulated) has the current figures.

@@ -232,7 +232,7 @@ Three runs on an idle machine. The disk is a model of a USB drive (130 MB/s, 5,4
 
 ## Durability, simulated
 
-The terms are those of [the current figures](../docs/performance.md#durability-simulated).
+The terms are those of [the current figures](figures-up-to-f6dab36.md#durability-simulated).
 
 | Scenario | Command after `batonlab sim` | Lost | Worst | Also |
 |---|---|---|---|---|

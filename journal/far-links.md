@@ -96,7 +96,7 @@ bin/batonlab far --baton bin/baton --link 200Mbit --rtt 200ms --loss 2 --mtu 150
 ```
 
 One user is 200 ms from 12 relays and the record nodes, and its link loses 2% of the packets each way.
-[`batonlab far`](../docs/development.md#the-lab) makes the link, and checks every download. Figures are the median and
+[`batonlab far`](../docs/design/development.md#the-lab) makes the link, and checks every download. Figures are the median and
 range of three runs at commit 3358580, or six for 500 MB. The share is the time that the package alone needs on the full link,
 over the command's whole time. A send carries a tenth more in parity, so it can't pass 91%.
 

@@ -552,7 +552,7 @@ The check did not show everything:
 - Only the verdict `safe` is checked against the disks. While holders are away, a delivery may be called `lost` that is not.
 - `custody` can pass 15 s while slow holders keep answering. With four cores or fewer for a run, queries have given up although a quorum was running.
 
-At commit e0a7281, `batonlab seeded random --seed 120000 --seeds 10000` broke no promise of the transfers, and the tests catch all 16 bugs that they plant in the [modelled](../docs/development.md#two-simulators) machines.
+At commit e0a7281, `batonlab seeded random --seed 120000 --seeds 10000` broke no promise of the transfers, and the tests catch all 16 bugs that they plant in the [modelled](../docs/design/development.md#two-simulators) machines.
 
 ## The figures in full
 

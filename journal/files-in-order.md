@@ -17,7 +17,7 @@ I had the modelled disk log each request with its place, and summed the log by s
 ## Each change by itself
 
 Cells are the stretch in `scripts/true-size`, with 400 MB of memory, and then the seeks for a GB. Each is one run on a machine with one to eight times more work than cores, so the seeks say more than the times.
-"Medium" is 2,000 files of 600 kB, and "tiny" 60,000 of 7 kB. [Performance](../docs/performance.md#on-users-disks-at-true-size) has the current figures.
+"Medium" is 2,000 files of 600 kB, and "tiny" 60,000 of 7 kB. [Performance](figures-up-to-f6dab36.md#on-users-disks-at-true-size) has the current figures.
 
 | Change | Case | Before | After |
 |---|---|---|---|

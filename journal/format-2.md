@@ -45,4 +45,4 @@ Voting for each naming in turn would have parsed all open proposals again for ea
 ## What was left as it is
 
 The receipt keeps its array, with a time that must be 0: that gives each recipient exactly one, which is all that was wanted. The times in offers, namings, revocations and
-progress stay, as claims to show. [Formats](../docs/formats.md#signed-messages) has the keys.
+progress stay, as claims to show. [Formats](../docs/design/formats.md#signed-messages) has the keys.

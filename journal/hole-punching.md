@@ -1,7 +1,7 @@
 # Hole punching
 
 Half of the relays have no open port, and recipients could reach them only through a splice, which costs a reachable relay as much as serving the bytes itself.
-In a model of 2,000 relays, that bounded recipients to 38% of all uplink, where 79% was left after repair. The rules are in [the manual](../docs/custody.md#hole-punching).
+In a model of 2,000 relays, that bounded recipients to 38% of all uplink, where 79% was left after repair. The rules are in [the manual](../docs/design/custody.md#hole-punching).
 
 ## Libraries
 
@@ -48,7 +48,7 @@ A test with no download beside the punch would not have found it.
 
 ## What it gains and costs
 
-[Performance](../docs/performance.md#hole-punching) has the figures, which compare the commit that connects the punch to the scheduler with its parent. Where the reachable relays were the limit, a download took 21.0 s in place of 28.7 s.
+[Performance](figures-up-to-f6dab36.md#hole-punching) has the figures, which compare the commit that connects the punch to the scheduler with its parent. Where the reachable relays were the limit, a download took 21.0 s in place of 28.7 s.
 Where every punch failed, the medians moved by -2% to +0.4%, which is within the spread of the runs. Tries added up to 0.5% to the bytes on the link for 25 MB, and about 0.1% or less for 150 MB.
 
 The outbound-only half gave 26 to 35% of the bytes in the first case, where half would have been best. I have not traced why. Placement gives them only about 43% of the copies, and a download of 20 s spends its first seconds without them.

@@ -57,3 +57,12 @@ The jam then feeds itself. These are counts a second, over all relays, from the 
 That is 45 handshakes a second for each relay, which is little for a computer of its own. In the first run the five record nodes got 0.4 cores together, and had not caught up a minute after their last restart.
 The slow queries of the last run all came around a partition, while the cores were nearly full. They look like [the known overrun](bugs/README.md) of lists on a busy machine, but were not traced.
 No node ended by itself in that run.
+
+## With calm keepers, on 29 cores
+
+A model ran the unchanged script once at commit f2125a46, after [the changes to keepers](calm-keepers.md). It had 29 cores of a quiet machine, and its folder was in memory. Six simulations used those cores at idle priority.
+
+All 360 deliveries were handed off, and no node ended by itself. `batonlab check` found no violation in 8,192 commands. It left out whether each query had to be answered, since the history notes no faults.
+The load ended after 439 s. At their peaks, the relays took 12.7 cores and there were 52,000 sockets. The backlog cleared within 40 s of each restart of all relays.
+
+The earlier runs had 16 shared cores and a disk, and no old build ran here. So this does not tell the changes' share of the gain from the machine's.

@@ -76,3 +76,60 @@ This check had no power cuts, wrong clocks, lying relays, overload or withdrawal
 
 A model repeated the check with `internal/lab/promise-check`, and found no new bug of the product. Three profiles were not clean. In `newer` a rule took an upload link's maker for a removed deputy. In `contest` the driver had killed all eight tries of two sends. In `upgrade`, three receives by 9f0f77b took no lease. No rule was loosened.
 The profiles `stale`, `twofaced`, `seven`, `builders` and `epochs` did not run at that commit.
+
+## The check at commit ecd1a48b
+
+A model that wrote none of the product's code made the checker stricter, and ran six profiles with two minutes of load each.
+**No run lost data, gave a wrong file or took back a receipt.** Three of the six had complaints, and one of those shows a bug that is still open.
+
+### What the checker gained
+
+| Promise | Rule |
+|---|---|
+| A download that is cut short keeps its lease | It now holds although the recipient signs later, and for teams too. It wants the 45 minutes that nodes hold, where it had wanted 30. The new story `brief` kills a download once its progress shows |
+| `--keep 0` deletes soon | Without faults, the release must come within 3.5 s of the last finished download, at these profiles' time scale |
+| An update deletes no cut file | Each cut file is in place, among the old files, or in the hidden folder of a stopped update. Earlier old files stay as they are. Every correction now cuts a file |
+| A removal signs nothing for the sender | The log has no more edits of each kind by the sender than the sender ran |
+| No copy makes way while there is room | No relay drops a copy that its lot needs, or logs that one made way. These networks are nearly empty, so the rule can't show how a full relay decides |
+
+`selftest.py` planted 93 kinds of lie in five of the histories, and the checker caught them all. Twelve other kinds had no place there, among them the one for a resumed update. Applied to the updates that f6dab36 made in `rollout`, the rules for cut files complain ten times, as they should.
+Two planted lies had crashed the checker, which took for granted that a proof or a send has a result. Both crashes are mended.
+
+### The runs
+
+Other work shared the 32 cores. The faults leave out about 3,300 very short pauses.
+
+| Profile | Deliveries | Commands | Faults | Highest load | Complaints |
+|---|---|---|---|---|---|
+| `calm` | 58 | 1,476 | 0 | 82 | none. The rule for `--keep 0` held 87 times |
+| `newer`: series, deputies and a gateway | 35 | 1,380 | 63 | 82 | none |
+| `leases` | 59 | 1,574 | 44 | 339 | none. Eight killed downloads held the data beyond a later receipt |
+| `contest` | 51 | 1,426 | 10 | 242 | one slow list |
+| `blackout`, with relay faults and drains | 53 | 1,754 | 62 | 339 | `lost` for two deliveries in one list |
+| `rollout`: from f6dab36, with three of nine relays late | 51 | 1,383 | 48 | 225 | an unfinished correction, three slow lists and one exit code |
+
+`calm` and `newer` ran before `brief` waited for progress, and before every correction cut a file. The other profiles did not run at this commit.
+
+| Complaint | Cause |
+|---|---|
+| A correction stayed `uploading`, and two receives waited for it in vain | **The product, and open.** The send named its recipients, and one was revoked during the upload. Borrowed lots lacked a copy for too long, so the send started anew, and refused the new delivery as one for a revoked person. It exits with 1 and leaves its upload. The run met this in f6dab36. The script `restarted-correction-stops-at-a-revocation` shows it at this commit twice of twice, and passes if no lots are lost. Sending again without that person works, and the upload stays until it is cancelled. We did not mend it, since a hasty change to that refusal could let a revoked person in |
+| `inbox` said `lost`, and both deliveries were whole later | The rule is stricter than the promise. Seven of ten relays had been dead for 12 s, which is six minutes at that scale, and had left the roster 4 s before. [Limits](../docs/limits.md) says that `lost` goes by the relays that are on the network now. The rule was left strict |
+| Four runs of `sent` took 18 to 22 s, two of them by f6dab36 | Each listed 15 to 33 deliveries through the proxy that delays connections, at a load of 115 to 200. A query may go on while answers arrive. We infer that cause, and did not repeat them on a quiet machine. The rule was left strict |
+| f6dab36's `status --wait` exited with 3 for a cancelled delivery | The rig. It expected the 1 of 9f0f77b from every earlier release. The profile now names the one right code |
+
+### Two repeats at commit fe8478c9
+
+Both ran with the finished driver, at a load of up to 232.
+
+| Profile | Deliveries | Commands | Faults | Complaints |
+|---|---|---|---|---|
+| `calm` | 64 | 1,867 | 0 | none. The rule for `--keep 0` held 80 times, 12 killed downloads held the data, and 10 cut files were kept |
+| `rollout` | 76 | 2,158 | 39 | one by "LE2 the data stays until a download has finished" |
+
+That complaint is the rig's. The receive began 2.7 s after the release and only checked files that were there. The rule took it for a download, since `received_bytes` counts the record too, and the package had 207 bytes. The rule was left strict.
+
+In the same delivery, two receives with one key began together, under `--keep 0`. One signed after 0.7 s. The other went through the delaying proxy, showed "receiving 0%", and exited with 3. The key had the files. We infer that the second lease was not yet on record, since a download does not wait for it. The single lease of f6dab36 hid that gap. The rule "LE3 a second receive with one key is not cut off" would have complained, but a killed `revoke` excused this case. It was seen once, and is neither repeated nor mended.
+
+## At 6fd8420d
+
+`calm` and `leases` ran once each, at a load of up to 152. `calm` was clean. `leases` broke "VE12 status has the latest version signed for" in 1 of 109 checks. Two members of a team had signed for versions 3 and 4. Each member's line and `signers` were right, but the team's own line now gives the version of the member whose id it shows, and the rule still wants the team's highest. The rule now reads the member's own line, which no teammate's receipt can satisfy.

@@ -15,7 +15,7 @@ A holder that has gained nothing for a standstill is now always either blamed or
 
 ## A scenario asked for too much
 
-`batonlab seeded random-homes --seed 7200258` looked like a second hang, but b613c1b fails it too. The seed takes two of four open ports away for good, and [a send must then wait](../docs/custody.md#relays-without-an-open-port).
+`batonlab seeded random-homes --seed 7200258` looked like a second hang, but b613c1b fails it too. The seed takes two of four open ports away for good, and [a send must then wait](../docs/design/custody.md#relays-without-an-open-port).
 
 Drawing fewer lasting faults would have changed many seeds, and lost the receives that work with two ports. Instead, one port returns when a send has waited so for a minute. The send must then end without a rerun.
 

@@ -1,5 +1,7 @@
 # A download's lease, which nothing ends early
 
+[Each download now has its own lease](lease-for-each-download.md). The one below remains as the common lease.
+
 ## The problem
 
 A download puts off the deletion of the data until 30 minutes after its last progress. Up to commit b613c1b, a receive that ended cut that time short, so that `--keep 0` deleted the data at the last receipt.

@@ -17,7 +17,7 @@ After [files in order](files-in-order.md), a receive of ten minutes onto a local
 ## Each change by itself
 
 Cells are the stretch in `scripts/true-size`, unless they give seconds. Each is one run on a machine with three to six times more work than cores. "Tiny" files have 7 kB.
-[Performance](../docs/performance.md#on-users-disks-at-true-size) has the runs in turns on a quiet machine.
+[Performance](figures-up-to-f6dab36.md#on-users-disks-at-true-size) has the runs in turns on a quiet machine.
 
 | Change | Case | Before | After |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 The problem: put k copies of each lot where few failures take them together, without slowing the
 sender, filling the network unevenly, or choosing holders that the count of copies then rejects.
-[Custody](../docs/custody.md#placement) has the rules as they stand. This is how they came about.
+[Custody](../docs/design/custody.md#placement) has the rules as they stand. This is how they came about.
 
 ## The fair share
 

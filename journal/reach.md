@@ -1,7 +1,7 @@
 # Reach: carrying deliveries on relays with no inbound port
 
 Half of the volunteers have no inbound port, and until now such a relay was "unreachable" and got nothing. The present design is in
-[the manual](../docs/custody.md#relays-without-an-open-port). Figures here are from `batonlab seeded small-homes --seeds 2` unless said. Two seeds are 108 sends and
+[the manual](../docs/design/custody.md#relays-without-an-open-port). Figures here are from `batonlab seeded small-homes --seeds 2` unless said. Two seeds are 108 sends and
 186 receives, so a p99 is the worst or second worst transfer, and differences under 0.05 are noise.
 
 ## One dialler, below the machines and the calls

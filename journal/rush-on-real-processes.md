@@ -1,7 +1,7 @@
 # A rush on real processes
 
 The goals for [crowds](crowds.md) were met only in the model. No real sender had used more holders than it has connections. The aim was that model and processes agree within 0.01 of stretch, with the cores under 70% busy.
-[Performance](../docs/performance.md#a-crowd-on-real-processes) has the result.
+[Performance](figures-up-to-f6dab36.md#a-crowd-on-real-processes) has the result.
 
 ## Making it fit one machine
 

@@ -2,7 +2,7 @@
 
 On a share, only the bytes can show that a file was edited, since a program can put every time back. So commit b613c1b read such a source again
 after the upload, and twice more for `--mhl`. No benchmark showed the cost, because their files fitted in memory. `scripts/true-size` does.
-[Performance](../docs/performance.md#on-users-disks-at-true-size) has its method and the current figures.
+[Performance](figures-up-to-f6dab36.md#on-users-disks-at-true-size) has its method and the current figures.
 
 In the figures here the disk is 1.5 times as fast as the link, so a pass over it takes 0.67 of the link's time. "Busy" marks single runs on a machine
 with up to five times more work than cores.

@@ -1,7 +1,7 @@
 # A second version
 
 A corrected master differs from the first in a few frames, and cost a whole new upload: 13 hours for 6 TB at 1 Gbit/s. The goals were the changed bytes plus 1% of the package,
-a wait of one read, and under 5% more CPU for a send that is never replaced. [Performance](../docs/performance.md#a-second-version) has the results.
+a wait of one read, and under 5% more CPU for a send that is never replaced. [Performance](figures-up-to-f6dab36.md#a-second-version) has the results.
 
 The rules make this hard, and not the delta. The sender may have overwritten the first version, and a recipient may never have had it. Nobody may gain a cut frame. Relays upgrade late, so they can be taught nothing.
 And "safe" must cover bytes that this send never uploads.

@@ -6,7 +6,7 @@ After [the first work on slow holders](slow-holders.md), 38 of 90 modelled sends
 `long-double` had a worst send of 1.034 against a goal of 1.015, and `jam-throttled` dropped more sound relays than the release b613c1b.
 
 Below, a send's **overrun** is its seconds beyond 1.02 times its need, and a **miss** is an overrun of over 10 s. **Drops** are the copies and puts that a send takes from relays that have no fault.
-All figures are modelled, on seeds that I tuned on. [The performance page](../docs/performance.md#while-holders-slow-down) has those of fresh seeds.
+All figures are modelled, on seeds that I tuned on. [The performance page](figures-up-to-f6dab36.md#while-holders-slow-down) has those of fresh seeds.
 
 ## Where the seconds went
 

@@ -1,7 +1,7 @@
 # Dropping surplus copies
 
 The problem: only a release deleted a lot. One region's pause of 40 minutes brought the disks from 3.4 to 4.6 times the packages, and repeated pauses to 6.5.
-Yet a returning holder's copy saves the next repair, so dropping it at once would waste link. [Custody](../docs/custody.md#surplus-copies) has the rule.
+Yet a returning holder's copy saves the next repair, so dropping it at once would waste link. [Custody](../docs/design/custody.md#surplus-copies) has the rule.
 
 It deletes signed data, so the model came first (`core/placement/surplus_test.go`). It has one lot and up to four holders, all full. Each may at any step
 hear one other prove the lot, judge with the real function on any roster, crash, or be given the lot again. One may lose its placement in a crash. All

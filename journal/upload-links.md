@@ -1,7 +1,7 @@
 # Upload links
 
 A house that had received by link could not send its work back. In a trial that a model ran as a studio would, that took an invite from the operator, a join and the studio's id, and the studio's `watch` then called the house untrusted.
-An upload link lets a stranger send one delivery to one member, on her quota. [The record](../docs/record.md#upload-links) has the rules.
+An upload link lets a stranger send one delivery to one member, on her quota. [The record](../docs/design/record.md#upload-links) has the rules.
 
 ## Where the terms live
 

@@ -227,7 +227,7 @@ To time the slack by itself, receives of 1.5 GiB wrote nothing, and asked only t
 | None in the relays either | 0.96 |
 | That, with six threads in each relay, in a quieter minute | 0.63 |
 
-So only nodes keep the slack. A whole receive [then took](../docs/performance.md#with-unlimited-bandwidth) 0.98 to 1.21 s. Without the slack, relays at 50 Mbit/s took 6% more CPU, and users no more. With no limit on the link a user takes about a sixth more.
+So only nodes keep the slack. A whole receive [then took](figures-up-to-f6dab36.md#with-unlimited-bandwidth) 0.98 to 1.21 s. Without the slack, relays at 50 Mbit/s took 6% more CPU, and users no more. With no limit on the link a user takes about a sixth more.
 CUBIC, fixed socket buffers, waking for each packet and `io_submit` in the recipient each changed nothing beyond the noise.
 
 The handoff keeps the disk busy from its first tenth of a second to its last. It took 2.2 to 2.9 s while only writing as many bytes took 1.7 to 2.2 s.

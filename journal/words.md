@@ -57,7 +57,7 @@ The third was chosen, since behaviour was not to change. Older pages of this jou
 
 - **What users see:** lot, keeper, a delivery's terms, its state "released", share and upload links, and every message, flag, JSON key and metric, such as `standing`, `mending` and `mends_total`.
 - **What is stored or sent:** the paths `/v2/mend` and `/v2/record/standing`, the statement kind `stamp`, the bucket `standings`, the file `baton-stamp`, the hash purpose `source stamp`, and the field `Stamp` of a sender's journal. Where CBOR had used a field's Go name as its key, the renamed field has the old name in a tag: `Soundings`, `Stamps`, `Menders`, `Racks`, `Shelves`, `Links`.
-- **Words for things that have no usual name,** such as flow, span, feed and debt. The package that owns each defines it, and [the architecture](../docs/architecture.md#words) lists the main ones.
+- **Words for things that have no usual name,** such as flow, span, feed and debt. The package that owns each defines it, and [the architecture](../docs/design/architecture.md#words) lists the main ones.
 
 Two words still have two meanings. A "line" is also a recipient's entry in a record (`Record.Line`). A "home" is a user's folder, and in the scheduler a relay's first connection.
 

@@ -1,6 +1,6 @@
 # Example Prometheus alerts. The baton_roster and baton_record metrics come from
 # record nodes, and the baton_relay metrics from relays. The rules expect scrape
-# jobs named baton-record and baton-relay.
+# jobs named baton-record, baton-relay and baton-gateway.
 groups:
   - name: baton-network
     rules:
@@ -41,7 +41,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: More than a fifth of the relays left within 15 minutes.
+          summary: More than a fifth of the relays left within 15 minutes. `baton network status` names the deliveries in danger, and says how much room is missing.
       - alert: BatonTooFewVolunteers
         expr: quantile(0.5, baton_roster_volunteers) < 4
         for: 10m
@@ -60,6 +60,24 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} volunteers have a relay with free space. A send needs three."
+      - alert: BatonRoomIsMissing
+        expr: quantile(0.5, baton_roster_missing_bytes) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The relays lack {{ $value | humanize }}B for all copies of what is promised. Add relays before more leave."
+      - alert: BatonMoreThanRepairCanKeep
+        expr: quantile(0.5, baton_record_promised_bytes) - quantile(0.5, baton_roster_limit_bytes) > 0.1 * quantile(0.5, baton_roster_limit_bytes)
+        for: 4h
+        labels: {severity: page}
+        annotations:
+          summary: "Deliveries take {{ $value | humanize }}B more than the relays can safely keep repaired, and sends wait. Add relays or uplink."
+      - alert: BatonNoRoomToLoseAVolunteer
+        expr: quantile(0.5, baton_roster_missing_without_largest_bytes) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The relays would lack {{ $value | humanize }}B for what is promised if the largest volunteer left. Add relays."
       - alert: BatonShortOfSpace
         expr: quantile(0.5, baton_record_promised_bytes) >= 0.85 * quantile(0.5, baton_roster_limit_bytes)
         for: 1h
@@ -111,3 +129,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The relay {{ $labels.instance }} can't begin its work, as when its disk is missing. Its /healthz says why."
+  - name: baton-gateways
+    rules:
+      - alert: BatonGatewayDown
+        expr: up{job="baton-gateway"} == 0 or baton_healthy{job="baton-gateway"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not run, or can't serve relays. Its /healthz says why."

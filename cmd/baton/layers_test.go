@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/home"},
 	{"internal/role"},
 	{public},
-	{"internal/cli", "internal/web", "cmd/baton"},
+	{"internal/cli", "internal/web", "internal/browser", "cmd/baton", "cmd/batonweb"},
 	{"internal/lab", "internal/e2e", "cmd/batonlab"},
 }
 
@@ -116,6 +116,21 @@ func TestNodesCannotDecrypt(t *testing.T) {
 	for _, role := range []string{"relay", "keeper", "recordnode", "registry", "gateway"} {
 		if decrypts(role) {
 			t.Errorf("the role %s can reach core/crypt", role)
+		}
+	}
+}
+
+func TestNoRoleLinksTheClientOfABucket(t *testing.T) {
+	linksSDK := func(p goPackage) bool {
+		return slices.ContainsFunc(p.Deps, func(dep string) bool { return strings.HasPrefix(dep, "github.com/aws/") })
+	}
+	all := packages(t)
+	if !linksSDK(all["baton"]) {
+		t.Fatal("the check does not see that the public package links it")
+	}
+	for path, p := range all {
+		if layerOf(path) < layerOf("baton") && path != "baton/internal/files/bucket" && linksSDK(p) {
+			t.Errorf("%s links AWS's SDK", path)
 		}
 	}
 }

@@ -39,7 +39,9 @@ func texts(t *testing.T, patterns ...string) map[string]string {
 	return found
 }
 
-func manual(t *testing.T) map[string]string { return texts(t, "README.md", "docs/*.md") }
+func manual(t *testing.T) map[string]string {
+	return texts(t, "README.md", "docs/*.md", "docs/design/*.md")
+}
 
 func sources(t *testing.T) map[string]string {
 	return texts(t, "*.go", "cmd/*/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go", "scripts/*-*", "scripts/release", "scripts/bugs/run", "packaging/*")
@@ -73,7 +75,7 @@ func anchors(page string) (names []string) {
 
 func TestLinksInTheDocsResolve(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):\s]+)\)`) // a colon marks an address on the web
-	pages := texts(t, "*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md")
+	pages := texts(t, "*.md", "docs/*.md", "docs/design/*.md", "journal/*.md", "journal/bugs/*.md")
 	for name, page := range pages {
 		for _, target := range matches(link, page) {
 			file, anchor, _ := strings.Cut(target, "#")
@@ -89,7 +91,7 @@ func TestLinksInTheDocsResolve(t *testing.T) {
 }
 
 func TestEveryPageIsInAnIndex(t *testing.T) {
-	for index, folder := range map[string]string{"README.md": "docs/", "journal/README.md": "journal/"} {
+	for index, folder := range map[string]string{"README.md": "docs/", "docs/design/architecture.md": "docs/design/", "journal/README.md": "journal/"} {
 		listed := texts(t, index)[index]
 		for name := range texts(t, folder+"*.md") {
 			if name != index && !strings.Contains(listed, "("+strings.TrimPrefix(name, path.Dir(index)+"/")+")") {
@@ -103,7 +105,7 @@ func TestEveryPageIsInAnIndex(t *testing.T) {
 func TestTheManualAndTheCodeNameWhatExists(t *testing.T) {
 	var (
 		codePath = regexp.MustCompile("(?:[` ]|\\./)((?:cmd|internal|scripts|packaging|\\.ci)/[\\w./-]*\\w)")
-		pagePath = regexp.MustCompile(`\b((?:docs|journal)/[\w-]+\.md)`)
+		pagePath = regexp.MustCompile(`\b((?:docs|docs/design|journal)/[\w-]+\.md)`)
 		testName = regexp.MustCompile("`(Test[A-Z]\\w+)`")
 		testFunc = regexp.MustCompile(`(?m)^func (Test\w+)`)
 		tests    []string
@@ -161,7 +163,7 @@ func TestTheManualUsesRealCommands(t *testing.T) {
 // usersPages returns the pages that speak only of baton itself, and not of the lab's programs.
 func usersPages(t *testing.T) map[string]string {
 	pages := texts(t, "README.md")
-	for _, name := range []string{"receive", "guide", "reference", "versions", "files", "scripting", "volunteers", "operators", "security"} {
+	for _, name := range []string{"receive", "guide", "reference", "versions", "files", "scripting", "volunteers", "operators", "security", "promises", "limits", "design/commands", "design/files", "design/operating"} {
 		maps.Copy(pages, texts(t, "docs/"+name+".md"))
 	}
 	return pages
@@ -175,7 +177,7 @@ func TestTheUsersPagesNameRealFlagsAndButtons(t *testing.T) {
 	var (
 		flag    = regexp.MustCompile("`--([a-z][a-z0-9-]*)")
 		label   = regexp.MustCompile(`(?:click|under|open) \*\*([^*]+)\*\*`)
-		scripts = strings.Join(slices.Collect(maps.Values(texts(t, "internal/web/page/*.js"))), "\n")
+		scripts = strings.Join(slices.Collect(maps.Values(texts(t, "internal/web/page/*.js", "internal/browser/page/files/*.js"))), "\n")
 		root    = cli.Root()
 	)
 	output.AddFlag(root)

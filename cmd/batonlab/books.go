@@ -49,7 +49,7 @@ func init() {
 	flags.IntVar(&config.Relays, "relays", 2000, "that are played")
 	flags.IntVar(&config.Deliveries, "deliveries", 300, "live at once")
 	flags.Var((*units.Size)(&config.Largest), "largest", "the size of the one that goes to 40 recipients")
-	flags.DurationVar(&config.Rest, "rest", time.Minute, "for how long the network is watched with churn alone")
+	flags.DurationVar(&config.Rest, "rest", 4*time.Minute, "for how long the network is watched with churn alone; a record node judges each delivery every 2 minutes")
 	flags.StringVar(&config.Binary, "baton", "", "the `PROGRAM` to run (default: a build of this checkout)")
 	flags.StringVar(&config.Dir, "dir", "", "the `DIR` in which to make the temporary folder")
 	cmd.AddCommand(understudy)
@@ -58,7 +58,11 @@ func init() {
 
 func booksText(p books.Phase) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s\n    a played relay polled %.1f times for %.0f bytes; keepers probed %d times\n", p.Costs, p.Polls, p.PolledBytes, p.Probes)
+	fmt.Fprintf(&text, "%s\n    a played relay polled %.1f times for %.0f bytes; played relays answered %d probes and %d lookups\n", p.Costs, p.Polls, p.PolledBytes, p.Probes, p.Lookups)
+	if v := p.Verdicts; v != nil {
+		fmt.Fprintf(&text, "    a delivery has %.0f holders on average, and %d at most; a record node has judged %d of %d, with %d holders, and its oldest verdict is %d s old\n",
+			p.MeanHolders, p.MostHolders, v.Judged, v.Deliveries, v.Holders, v.OldestSeconds)
+	}
 	for _, c := range p.Calls {
 		fmt.Fprintf(&text, "    %-28s %7d calls, median %8.1f ms, p99 %8.1f ms, %d retries\n", c.Name, c.Count, c.MedianMS, c.P99MS, c.Retries)
 	}

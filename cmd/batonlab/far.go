@@ -50,6 +50,7 @@ func init() {
 	flags := cmd.Flags()
 	flags.Var((*units.Size)(&c.Bytes), "size", "of each package")
 	flags.StringVar(&c.Source, "source", "", "a `FILE` to send, in place of --size bytes of new data")
+	flags.StringVar(&c.Downloads, "downloads", "", "an empty `DIR` for the recipients' files, on another disk than the relays'")
 	flags.IntVar(&c.Copies, "copies", 0, "of each lot (default: the network's)")
 	flags.IntVar(&c.Cores, "cores", 0, "hold every user to the machine's first so many, with taskset")
 	flags.Var(&bandwidth, "link", "each user's rate, each way, with IP headers")

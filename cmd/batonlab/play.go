@@ -67,6 +67,7 @@ func init() {
 	flags.DurationVar(&timeout, "timeout", 0, "after which every trip that still runs has failed (default: the workload's)")
 	flags.IntVar(&timeScale, "time-scale", 0, "divides the network's timers (default: the workload's)")
 	flags.BoolVar(&plan.PlainTCP, "plain-tcp", false, "first time plain TCP on the links of a third of the users")
+	flags.BoolVar(&plan.Table, "table", false, "show where the time goes; for single requests too if baton was built with -tags timed")
 	flags.BoolVar(&plan.Mend, "mend", false, "at the end, give every lot two minutes to have all its copies again")
 	flags.StringSliceVar(&stage.Machines, machinesFlag, nil, "each machine's `HOST:PORT`, on a network that only you can reach")
 	flags.IntVar(&stage.Self, "self", 0, "this machine's place in --machines, from 0")

@@ -115,3 +115,29 @@ func simAbsenceCommand() *cobra.Command {
 	cmd.Flags().StringVar(&out, "out", "", outUsage)
 	return cmd
 }
+
+func simShockCommand() *cobra.Command {
+	s, out := sim.Shock(2000, 1.0/3), ""
+	shock := &s.Outages[0]
+	cmd := &cobra.Command{
+		Use:   "shock",
+		Short: "Have many relays vanish at once and for good, while churn goes on among the rest",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if shock.Region != "" {
+				shock.Share = 0
+			}
+			return runSim(cmd, s, out)
+		},
+	}
+	addWorldFlags(cmd, &s)
+	addLoadFlags(cmd, &s)
+	f := cmd.Flags()
+	f.Float64Var(&shock.Share, "share", shock.Share, "share of the relays that vanish")
+	f.StringVar(&shock.Region, "region", "", "`number` of a region, from 0, whose relays all vanish")
+	f.Var((*units.Duration)(&shock.At), "at", "time at which they vanish")
+	f.BoolVar(&shock.Unreplaced, "unreplaced", false, "let no fresh relays make up for them")
+	f.StringVar(&out, "out", "", outUsage)
+	cmd.MarkFlagsMutuallyExclusive("share", "region")
+	return cmd
+}

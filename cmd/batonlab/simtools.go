@@ -49,7 +49,7 @@ func simCompareCommand() *cobra.Command {
 }
 
 func simOddsCommand() *cobra.Command {
-	size, copies := units.Size(6e12), 3
+	size, copies, volunteers := units.Size(6e12), 3, 2000
 	cmd := &cobra.Command{
 		Use:   "odds",
 		Short: "Work out the chance of losing a delivery, by formula",
@@ -58,7 +58,7 @@ func simOddsCommand() *cobra.Command {
 			if copies < 1 {
 				return fault.Usage.Errorf("--copies must be at least 1")
 			}
-			g, err := geometry.Plan(1, int64(size))
+			g, err := geometry.PlanAmong(volunteers, 1, int64(size))
 			if err != nil {
 				return err
 			}
@@ -72,7 +72,7 @@ func simOddsCommand() *cobra.Command {
 				name := fmt.Sprintf("7 days of 5%% churn, a copy mended in %.0f min", repairTime.Minutes())
 				rows = append(rows, row{name, odds.Churn(0.05, 7*24*time.Hour, repairTime, time.Hour)})
 			}
-			for _, share := range []float64{0.1, 0.2, 0.3} {
+			for _, share := range []float64{0.1, 0.2, 0.3, 1.0 / 3, 0.4} {
 				rows = append(rows, row{fmt.Sprintf("%.0f%% of the relays vanish at once", 100*share), odds.Outage(share)})
 			}
 			return output.List(output.For(cmd), "odds", rows, []string{"CASE", "CHANCE"}, func(r row) []string {
@@ -82,5 +82,6 @@ func simOddsCommand() *cobra.Command {
 	}
 	cmd.Flags().Var(&size, "size", "size of the package")
 	cmd.Flags().IntVar(&copies, "copies", copies, "copies of each lot")
+	cmd.Flags().IntVar(&volunteers, "volunteers", volunteers, "volunteers in the network, by which the sender chooses the shape")
 	return cmd
 }

@@ -10,6 +10,7 @@ import (
 	"baton"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/printable"
 )
 
@@ -17,15 +18,20 @@ import (
 type addressees struct {
 	who, files, teams, links []string
 	linkExpires              time.Duration
-	linkPassphrase           bool
+	linkPassphrase, browser  bool
+	browserPage              string
 }
 
 func (a *addressees) addFlags(cmd *cobra.Command) {
+	a.addMemberFlags(cmd)
+	cmd.Flags().StringArrayVar(&a.links, "to-link", nil, "the `NAME` of a recipient who has not joined, and gets a link; may be repeated")
+}
+
+func (a *addressees) addMemberFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&a.who, "to", nil, "`WHO`: contacts, ids or @groups, with commas between them")
 	flags.StringArrayVar(&a.files, "to-file", nil, "a text or CSV `FILE` that lists recipients")
 	flags.StringArrayVar(&a.teams, "to-any", nil, "a team, as `NAME=WHO`, of whom any one signs for it; may be repeated")
-	flags.StringArrayVar(&a.links, "to-link", nil, "the `NAME` of a recipient who has not joined, and gets a link; may be repeated")
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
@@ -33,6 +39,11 @@ func (a *addressees) addFlags(cmd *cobra.Command) {
 func (a *addressees) addLinkFlags(cmd *cobra.Command, counted string) {
 	cmd.Flags().Var((*units.Duration)(&a.linkExpires), "link-expires", "let the links lapse unless they are used within this time "+counted+", such as 3d")
 	cmd.Flags().BoolVar(&a.linkPassphrase, "link-passphrase", false, "generate a passphrase for each link, without which it does not work")
+	cmd.Flags().BoolVar(&a.browser, "browser", false, "make links that also open in a browser, on the network's page, whose host could read the delivery")
+	cmd.Flags().Func("browser-page", "like --browser, on the page at this `URL`", func(address string) (err error) {
+		a.browserPage, err = network.ParsePage(address)
+		return err
+	})
 }
 
 func (a *addressees) require(*cobra.Command, []string) error {
@@ -43,7 +54,7 @@ func (a *addressees) require(*cobra.Command, []string) error {
 }
 
 func (a *addressees) parse() baton.Who {
-	who := baton.Who{People: a.who, Lists: a.files, Links: a.links, LinkExpires: a.linkExpires, LinkPassphrase: a.linkPassphrase}
+	who := baton.Who{People: a.who, Lists: a.files, Links: a.links, LinkExpires: a.linkExpires, LinkPassphrase: a.linkPassphrase, Browser: a.browser, BrowserPage: a.browserPage}
 	for _, text := range a.teams {
 		name, members, has := strings.Cut(text, "=")
 		team := baton.Team{Name: strings.TrimSpace(name)}

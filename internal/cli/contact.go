@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,9 @@ func addContact(cmd *cobra.Command, args []string) error {
 		}
 		others, err := client.OtherNames(name, args[1])
 		warnOfOtherNames(cmd, "", name, others)
-		return id, err
+		namesakes, trouble := client.Namesakes(name, args[1])
+		warnOfNamesakes(cmd, "", name, namesakes)
+		return id, cmp.Or(err, trouble)
 	})
 }
 
@@ -50,6 +53,12 @@ func addContact(cmd *cobra.Command, args []string) error {
 func warnOfOtherNames(cmd *cobra.Command, where, name string, others []string) {
 	if len(others) > 0 {
 		output.For(cmd).Warn(fmt.Sprintf("%s%q has the same id as your contact %q, so what you send to either goes to one person", where, name, others[0]))
+	}
+}
+
+func warnOfNamesakes(cmd *cobra.Command, where, name string, others []string) {
+	if len(others) > 0 {
+		output.For(cmd).Warn(fmt.Sprintf("%s%q differs only in case from your contact %q, who has another id", where, name, others[0]))
 	}
 }
 
@@ -94,6 +103,7 @@ func importContacts(cmd *cobra.Command, args []string) error {
 	for i, person := range added {
 		contacts[i] = contact{person.Name, baton.ID(person.ID)}
 		warnOfOtherNames(cmd, fmt.Sprintf("line %d: ", person.Line), person.Name, book.Contacts.OtherNames(person.Name, person.ID))
+		warnOfNamesakes(cmd, fmt.Sprintf("line %d: ", person.Line), person.Name, book.Contacts.Namesakes(person.Name, person.ID))
 	}
 	output.For(cmd).Notef("New contacts: %d.", len(added))
 	return printContacts(cmd, contacts)

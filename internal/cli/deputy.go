@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +29,9 @@ package's key, so she can read all that you send.`,
 		&cobra.Command{Use: "list", Short: "List your deputies", Args: cobra.NoArgs, RunE: listDeputies},
 		&cobra.Command{
 			Use: "remove WHO", Short: "Remove a deputy, and list the recipients and links that she has added",
+			Long: `Remove a deputy, and list the recipients and links that she has added.
+Her rights end at once. If an edit that she had begun may yet take effect, this
+exits 1 and lists the commands by which you can decide. Then run it again.`,
 			Args: cobra.ExactArgs(1), RunE: removeDeputy, ValidArgsFunction: completeContacts,
 		},
 	)
@@ -39,7 +45,7 @@ func addDeputy(cmd *cobra.Command, args []string) error {
 		return client.AddDeputy(ctx, args[0])
 	})
 	if err != nil {
-		return err
+		return withBegunEdits(cmd, err)
 	}
 	return output.For(cmd).Result("deputy", added, partyText(added.Party)+" is your deputy, for your live deliveries and all later ones.\n"+
 		"A deputy can add, revoke, expire and cancel. She gets each package's key, so she can read the files.")
@@ -58,6 +64,9 @@ func listDeputies(cmd *cobra.Command, _ []string) error {
 		if d.Withdrawn {
 			d.Member = "(its invite is withdrawn)"
 		}
+		if d.Removing {
+			d.Member = "(removed; run `baton deputy remove` again)"
+		}
 		return []string{printable.Text(d.Name), printable.Text(d.Member), when(d.Since), d.ID.String()}
 	})
 }
@@ -67,7 +76,7 @@ func removeDeputy(cmd *cobra.Command, args []string) error {
 		return client.RemoveDeputy(ctx, args[0])
 	})
 	if err != nil {
-		return err
+		return withBegunEdits(cmd, err)
 	}
 	text := partyText(former.Party) + " is no longer your deputy. Her edits stand, and she keeps the keys that she has fetched.\n"
 	if len(former.Added) == 0 {
@@ -79,6 +88,24 @@ func removeDeputy(cmd *cobra.Command, args []string) error {
 			})
 	}
 	return output.For(cmd).Result("deputy", former, text)
+}
+
+// withBegunEdits prints the edits that wait for the user's decision, if err has any, and returns err.
+func withBegunEdits(cmd *cobra.Command, err error) error {
+	undecided, is := errors.AsType[*baton.UndecidedError](err)
+	if !is {
+		return err
+	}
+	for _, edit := range undecided.Edits {
+		lines := []string{fmt.Sprintf("In delivery %s (%s) she had begun to %s.", edit.Delivery.Short(), titleCell(edit.Title), edit.Text)}
+		for _, d := range edit.Decisions {
+			lines = append(lines, "  To "+d.Purpose+":", "    "+d.Command)
+		}
+		if unwritten := output.For(cmd).Result("begun_edit", edit, strings.Join(lines, "\n")); unwritten != nil {
+			return unwritten
+		}
+	}
+	return err
 }
 
 // deputiesText describes the changes by deputies that are still in effect.

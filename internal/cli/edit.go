@@ -55,6 +55,9 @@ func addCommand() *cobra.Command {
 	var who addressees
 	cmd := editCommand("add DELIVERY --to WHO[,WHO]", "Name more recipients, with no new upload", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		status, links, err := client.Add(ctx, delivery, who.parse())
+		if err == nil {
+			status = withDanger(ctx, client, status)
+		}
 		return edited{titled{sized: withSize(status)}, links}, err
 	})
 	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if it is revoked or has lapsed.\n" +
@@ -63,6 +66,17 @@ func addCommand() *cobra.Command {
 	who.addFlags(cmd)
 	who.addLinkFlags(cmd, "from now")
 	return cmd
+}
+
+// withDanger adds the custody to the status of a delivery that is endangered or lost. It does not sit out silent
+// holders, since they prove no loss.
+func withDanger(ctx context.Context, client *baton.Client, status baton.Status) baton.Status {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	if judged := client.Judge(ctx, status)[0]; judged.InDanger() {
+		return judged
+	}
+	return status
 }
 
 func revokeCommand() *cobra.Command {
@@ -110,5 +124,5 @@ func given[T any](cmd *cobra.Command, flag string, value *T) *T {
 
 func addTermsFlags(cmd *cobra.Command, counted string, expires, keep *time.Duration) {
 	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long "+counted+", such as 14d; 0 is never")
-	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last receipt, add or revoke, once all have signed; 0 is under an hour")
+	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last receipt, add or revoke, once all have signed; 0 is as soon as no download is under way")
 }

@@ -40,7 +40,7 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			}
 			defer client.Close()
 			me := client.Identity()
-			output.For(cmd).Notef("Joined the network %q. Your key is in %s: save it with `baton key backup`. Give this id to senders:", me.NetworkName, me.Home)
+			output.For(cmd).Notef("Joined the network %q. Your key is in %s: save it with `baton key backup`. Give this id to senders:", me.NetworkName, (&home.Home{Dir: me.Home}).Root())
 			return printID(cmd, me)
 		},
 	}

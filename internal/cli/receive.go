@@ -24,12 +24,14 @@ type receipt struct {
 	RawPath []byte   `json:"path_base64,omitempty"`
 	Extra   []string `json:"extra,omitempty"`
 	// RawExtra has all paths of Extra as bytes, if any of them is not UTF-8.
-	RawExtra [][]byte `json:"extra_base64,omitempty"`
+	RawExtra    [][]byte `json:"extra_base64,omitempty"`
+	OldFiles    string   `json:"old_files,omitempty"`
+	RawOldFiles []byte   `json:"old_files_base64,omitempty"`
 }
 
 func receiptOf(got baton.Receipt) receipt {
-	path := output.NewPath(got.Path)
-	r, exact := receipt{Receipt: got, Path: path.Path, RawPath: path.Raw, Extra: escaped(got.Extra)}, true
+	path, old := output.NewPath(got.Path), output.NewPath(got.OldFiles)
+	r, exact := receipt{Receipt: got, Path: path.Path, RawPath: path.Raw, Extra: escaped(got.Extra), OldFiles: old.Path, RawOldFiles: old.Raw}, true
 	for _, extra := range got.Extra {
 		r.RawExtra = append(r.RawExtra, []byte(extra))
 		exact = exact && utf8.ValidString(extra)
@@ -84,16 +86,16 @@ holds the link, such as the saved e-mail, or - for standard input.`,
 			return output.For(cmd).Result("receipt", receiptOf(got), receiptText(got))
 		},
 	}
-	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
-	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way; a correction replaces only its earlier version")
-	cmd.Flags().StringArrayVar(&options.ReplacePaths, "replace", nil, "replace the file at `PATH`, whatever it holds; may be repeated")
+	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into, which is made if need be, or s3://BUCKET/PREFIX")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way; a new version replaces only an earlier version's files")
+	cmd.Flags().StringArrayVar(&options.ReplacePaths, "replace", nil, "replace the file at `PATH`, as it is now, and keep the old one beside the package; may be repeated")
 	cmd.Flags().BoolVar(&options.AddBeside, "add-beside", false, "add the package to a folder of its name that holds other files, and replace nothing")
 	cmd.Flags().StringArrayVar(&options.Only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
 	addHashListFlag(cmd, &options.HashList)
-	addLimitFlag(cmd, &options.Limit)
+	addLimitFlag(cmd, &options.Limit, &options.Hourly)
 	must(cmd.MarkFlagRequired("out"))
 	must(cmd.MarkFlagDirname("out"))
-	return takingLinks(cmd)
+	return takingLinks(program.TakeBuckets(cmd, "out", "replace"))
 }
 
 func receiptText(r baton.Receipt) string {
@@ -101,7 +103,11 @@ func receiptText(r baton.Receipt) string {
 	if !r.Complete {
 		outcome = "That is only a part, so this command has signed no receipt."
 	}
-	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s%s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root, changesText(r.Changes))
+	text := fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s%s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root, changesText(r.Changes))
+	if r.OldFiles != "" {
+		text += "\n\nThe files that were removed or given up are kept in\n  " + printable.Text(r.OldFiles) + "\nLook through that folder for work of your own before you delete it."
+	}
+	return text
 }
 
 // refuseEmpty catches an unset shell variable given as a path.
@@ -140,5 +146,5 @@ func checkCommand() *cobra.Command {
 		},
 	}
 	addHashListFlag(cmd, &hashList)
-	return cmd
+	return program.TakeBuckets(cmd)
 }

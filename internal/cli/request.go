@@ -35,7 +35,7 @@ you, from the first computer that uses it, and counts against your quota.`,
 			} else if options.MaxBytes <= 0 {
 				return fault.Usage.Errorf("say how much may be sent, such as with --max 2TB")
 			} else if options.Expires <= 0 || options.Hold <= 0 || options.Copies <= 0 {
-				return fault.Usage.Errorf("--expires, --hold and --copies must be above zero")
+				return fault.Usage.Errorf("--link-expires, --hold and --copies must be above zero")
 			} else if options.Holders, err = where.read(cmd); err != nil {
 				return err
 			}
@@ -51,7 +51,9 @@ you, from the first computer that uses it, and counts against your quota.`,
 	where.addFlags(cmd, "keep every copy on")
 	flags := cmd.Flags()
 	flags.Var((*units.Size)(&options.MaxBytes), "max", "the most that may be sent, such as 2TB")
-	flags.Var((*units.Duration)(&options.Expires), "expires", "let the link lapse unless an upload begins within this time")
+	flags.Var((*units.Duration)(&options.Expires), "link-expires", "let the link lapse unless an upload begins within this time")
+	flags.Var((*units.Duration)(&options.Expires), "expires", "the released name of --link-expires")
+	must(flags.MarkHidden("expires"))
 	flags.Var((*units.Duration)(&options.Hold), "hold", "have the relays delete the delivery this long after its handoff, even if you have not received it")
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
 	flags.StringArrayVar(&options.Team, "team", nil, "colleagues, `WHO`, who get the delivery too; any one of you signs for it")

@@ -27,6 +27,7 @@ func init() { cobra.EnableCommandSorting = false }
 func Root() *cobra.Command {
 	root := &cobra.Command{Use: "baton", Long: about, Version: version().Version}
 	program.AddTimeoutFlag(root)
+	addOnFlag(root)
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, cmd := range commands {
@@ -35,7 +36,7 @@ func Root() *cobra.Command {
 		}
 	}
 	group("Getting started", demo.Command(), joinCommand(), idCommand(), keyCommand(), contactCommand(), groupCommand(), uiCommand())
-	group("Sending", sendCommand(), sentCommand(), addCommand(), irreversible(revokeCommand()), irreversible(expireCommand()), irreversible(widenCommand()), irreversible(cancelCommand()), deputyCommand())
+	group("Sending", sendCommand(), autosendCommand(), sentCommand(), healCommand(), addCommand(), irreversible(revokeCommand()), irreversible(expireCommand()), irreversible(widenCommand()), irreversible(cancelCommand()), deputyCommand())
 	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), watchCommand(), checkCommand(), requestCommand(), requestsCommand())
 	group("The record", statusCommand(), logCommand(), custodyCommand(), reportCommand(), proofCommand(), verifyCommand())
 	group("Running a network", append(operate.Commands(), dev.Command())...)

@@ -132,6 +132,9 @@ func (p preview) text() string {
 	}
 	if p.Unused {
 		text.WriteString("\nThe link is still unused, and nothing is signed. `baton receive` with it and --out DIR gets the files.\n")
+		if p.Replaced() {
+			text.WriteString("They are the old version's. Ask the sender for a link to the new one.\n")
+		}
 	}
 	return text.String()
 }

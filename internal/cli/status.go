@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -109,7 +110,10 @@ func statusText(s titled) string {
 	case s.Released:
 		field("data", "released: the relays no longer keep it")
 	case s.OnlyLent:
-		field("data", "it stays only because a later version needs it, and is deleted when that ends")
+		field("data", "it stays on the relays, encrypted, because a later version needs it, and is deleted when that ends")
+		if s.Mine == "" {
+			field("to delete", "it now, cancel the later versions too, and send the files again without --replaces")
+		}
 	case s.Cancelled:
 		field("data", "cancelled: the relays delete it")
 	default:
@@ -125,6 +129,9 @@ func statusText(s titled) string {
 			return []string{who(r.Name, strings.TrimSpace(printable.Text(r.Member)+" "+r.ID.String())), recipientState(r), when(r.Since()), signer(r)}
 		}))
 	}
+	if slices.ContainsFunc(s.Recipients, func(r baton.Recipient) bool { return r.Browser && r.State == baton.Complete }) {
+		text.WriteString("\nA browser's receipt says that the files were saved and checked, not that they were synced to the disk. It relies on the page's host.\n")
+	}
 	text.WriteString(deputiesText(s.Status))
 	text.WriteString(versionsText(s.Status))
 	if s.Partial {
@@ -137,7 +144,7 @@ const oneCopy = "no second copy: only parity makes up for a relay that leaves"
 
 func keepText(s baton.Status) string {
 	if s.KeepSeconds == 0 {
-		return "the data is deleted within 45 minutes of the last receipt"
+		return "the data is deleted as soon as the last recipient has signed and no download is under way"
 	}
 	return fmt.Sprintf("the data is deleted %s after the last receipt", units.Duration(s.KeepSeconds*float64(time.Second)))
 }
@@ -156,8 +163,12 @@ func keptText(s baton.Status) string {
 // signer says who is behind a recipient's entry, using the names from the network's invites.
 func signer(r baton.Recipient) string {
 	switch {
+	case r.Link && !r.Used() && r.Page != "":
+		return "a link for a browser at " + r.Page + ", not used"
 	case r.Link && !r.Used():
 		return "a link, not used"
+	case r.Browser:
+		return "a link, used in a browser at " + cmp.Or(r.Page, "a page that the sender did not choose") + " by " + r.Owner.String()
 	case r.Link:
 		return strings.TrimSpace("a link, used by " + r.Owner.String() + " " + printable.Text(r.Member))
 	case r.Team != nil:
@@ -201,6 +212,10 @@ func recipientState(r baton.Recipient) string {
 		return string(r.State) + ": " + r.ReasonText + "; has the key"
 	case r.Reason != "":
 		return string(r.State) + ": " + r.ReasonText
+	case r.HasPart:
+		return fmt.Sprintf("has some files, %d%%", r.Percent)
+	case r.Paused:
+		return fmt.Sprintf("paused, %d%%", r.Percent)
 	case r.Stalled:
 		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:

@@ -44,6 +44,9 @@ func openClient(cmd *cobra.Command, link string, timeout time.Duration) (client 
 		client, err = program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
 			return baton.VisitContext(ctx, home.DirFrom(ctx), link)
 		})
+		if err == nil {
+			noteLinksNetwork(cmd, client)
+		}
 	} else {
 		client, err = baton.Open(home.DirFrom(cmd.Context()))
 	}
@@ -73,8 +76,25 @@ func asUserOrGuest[T any](cmd *cobra.Command, link string, timeout time.Duration
 	return program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (T, error) { return work(ctx, client) })
 }
 
-func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64) {
-	cmd.Flags().Var((*units.Rate)(bytesPerSecond), "limit", "use at most this much bandwidth, such as 200Mbit or 25MB")
+// A limitFlag fills in the two fields that make up a call's limit.
+type limitFlag struct {
+	units.Limit
+	rate   *int64
+	hourly *[]baton.HourlyLimit
+}
+
+// Set implements pflag.Value.
+func (f *limitFlag) Set(text string) error {
+	err := f.Limit.Set(text)
+	*f.rate, *f.hourly = f.Rate, nil
+	for _, h := range f.Hourly {
+		*f.hourly = append(*f.hourly, baton.HourlyLimit{Hours: h.Hours, Limit: h.Rate})
+	}
+	return err
+}
+
+func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64, hourly *[]baton.HourlyLimit) {
+	cmd.Flags().Var(&limitFlag{rate: bytesPerSecond, hourly: hourly}, "limit", "use at most this much bandwidth, such as 200Mbit or 25MB, or by the hour, as in 9-18=20Mbit,200Mbit")
 }
 
 // must is for errors that only a mistake in the command tree can cause.

@@ -33,15 +33,20 @@ func lineageText(l baton.Lineage) string {
 	return text
 }
 
-// stateCell is a delivery's standing in a list.
+// stateCell is a delivery's standing in a list. Of the standings that a deleted delivery can have, only "delivered"
+// does not imply it.
 func stateCell(s baton.Status) string {
+	cell := string(s.Standing)
 	switch {
 	case s.Replaced():
-		return string(s.Standing) + ", replaced"
+		return cell + ", replaced"
 	case s.Version > 0:
-		return fmt.Sprintf("%s, version %d", s.Standing, s.Version)
+		cell += fmt.Sprintf(", version %d", s.Version)
 	}
-	return string(s.Standing)
+	if s.Standing == baton.Delivered && (s.Released || s.Cancelled) && !s.OnlyLent {
+		cell += ", deleted"
+	}
+	return cell
 }
 
 // A sized is a status whose JSON leaves out an unknown size.
@@ -72,7 +77,11 @@ func versionsText(s baton.Status) string {
 	return "\n" + output.Table(s.Versions, []string{"VERSION", "DELIVERY", "STATE", "LATEST SIGNED FOR BY"}, func(v baton.Edition) []string {
 		var names []string
 		for _, r := range s.Having(v.Delivery) {
-			names = append(names, person(r.Name, r.Member, r.ID))
+			name := person(r.Name, r.Member, r.ID)
+			if r.Revoked {
+				name += " (revoked)"
+			}
+			names = append(names, name)
 		}
 		return []string{fmt.Sprint(v.Version), v.Delivery.Short(), string(v.Standing), strings.Join(names, ", ")}
 	})
@@ -96,7 +105,11 @@ func changesText(c *baton.Changes) string {
 		return ""
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "\n\nSince delivery %s: %d added, %d changed, %d removed.", c.Since.Short(), len(c.Added), len(c.Changed), len(c.Removed))
+	base := "Since delivery " + c.Since.Short()
+	if c.InFolder {
+		base = "In the folder"
+	}
+	fmt.Fprintf(&text, "\n\n%s: %d added, %d changed, %d removed.", base, len(c.Added), len(c.Changed), len(c.Removed))
 	list := func(how string, paths []string) {
 		for _, path := range paths[:min(len(paths), shownChanges)] {
 			fmt.Fprintf(&text, "\n  %-8s %s", how, printable.Text(path))

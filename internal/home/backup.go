@@ -27,7 +27,17 @@ const maxBackedUpBytes = max(listing.MaxEncodedBytes, statement.MaxRecipeBytes) 
 // backedUp are the patterns of the files in a backup, in its order. Beside the
 // identity and the names, they are the titles and file lists that no relay has
 // once a delivery is released.
-var backedUp = []string{keyFile, networkFile, contactsFile, groupsFile, workFolder + "/labels/*/*", workFolder + "/received/*/*", membershipFile}
+var backedUp = slices.Concat([]string{keyFile}, inAnnexes(append([]string{annexMark}, ofANetwork...)), ofANetwork)
+
+// ofANetwork are the files that a home and each of its annexes have, with the membership last.
+var ofANetwork = []string{networkFile, contactsFile, formerFile, groupsFile, workFolder + "/labels/*/*", workFolder + "/received/*/*", membershipFile}
+
+func inAnnexes(patterns []string) (all []string) {
+	for _, pattern := range patterns {
+		all = append(all, annexFolder+"/*/"+pattern)
+	}
+	return all
+}
 
 // Backup writes all that another machine needs to be this user: a tar archive,
 // encrypted in the age format. A protected key stays protected inside it.
@@ -36,7 +46,7 @@ func (h *Home) Backup(to io.Writer, passphrase string) error {
 	if err != nil {
 		return err
 	}
-	archive, files := tar.NewWriter(sealed), os.DirFS(h.Dir)
+	archive, files := tar.NewWriter(sealed), os.DirFS(h.Root())
 	if err := archive.WriteHeader(&tar.Header{Name: backupMark, Mode: privateFile}); err != nil {
 		return err
 	}

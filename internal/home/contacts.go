@@ -39,7 +39,11 @@ func (h *Home) EditContacts(edit func(Contacts) error) error {
 		if err := edit(all); err != nil {
 			return err
 		}
-		maps.DeleteFunc(before, func(name string, id identity.ID) bool { return all[name] == id || all.NameOf(id) != "" })
+		maps.DeleteFunc(before, func(name string, id identity.ID) bool { return all[name] == id })
+		if err := h.noteFormer(before); err != nil {
+			return err
+		}
+		maps.DeleteFunc(before, func(_ string, id identity.ID) bool { return all.NameOf(id) != "" })
 		return h.nameMembers(before)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
@@ -19,7 +20,7 @@ import (
 func (h *Home) Guest() bool { return h.Member.Invite.Kind == "" }
 
 // PeekOrVisit is like [Peek], for work on the network that a link names. If dir holds
-// no home, it makes a guest's.
+// no home, it makes a guest's. If its home is on another network, it returns an annex.
 func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*Home, error) {
 	h, err := Peek(dir)
 	if errors.Is(err, ErrNotJoined) {
@@ -29,6 +30,9 @@ func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*H
 		if err == nil {
 			h, err = Peek(dir)
 		}
+	}
+	if err == nil {
+		h, err = h.onNetworkOf(ctx, link)
 	}
 	if err != nil {
 		return nil, err
@@ -53,12 +57,12 @@ func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Ne
 // Heed refuses a link of another network. Otherwise it adopts what the link says of later epochs, and of whom to
 // ask for them.
 func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
+	if h.Network.FileHash() != link.File {
+		return fmt.Errorf("%w than %q", ErrOtherNetwork, h.Network.Name)
+	}
 	net, err := networkOf(ctx, link, h.Network)
 	if err != nil {
 		return err
-	}
-	if h.Network.First().Hash() != net.First().Hash() {
-		return fault.WithHint(fmt.Errorf("the link is for another network than %q, which %s is on", h.Network.Name, h.Dir), "set "+Variable+" to another folder")
 	}
 	if err := h.Network.Learn(net); err != nil {
 		return fmt.Errorf("the link's record nodes: %w", err)
@@ -73,13 +77,25 @@ func (h *Home) others() (peers []network.Peer) {
 		peers = append(peers, relay.Peer())
 	}
 	if linked := h.linked.Load(); linked != nil {
-		peers = append(peers, linked.Peers()...)
+		peers = append(peers, transport.Locatable(*linked)...)
 	}
 	return peers
 }
 
 func visit(dir string, net *network.Network) error {
 	h := &Home{Dir: dir, Network: net}
+	return h.found(func() error {
+		if err := h.makeKey(); err != nil {
+			return err
+		}
+		h.Member.Claim = signed.Sign(h.Key, net.ID, network.Claim{Member: h.Key.ID()}) // so that a locked home knows its id
+		return nil
+	})
+}
+
+// found makes h's folder a guest's home, unless another command has just done so. giveKey provides for its key.
+func (h *Home) found(giveKey func() error) error {
+	dir := h.Dir
 	if err := disk.MkdirAll(dir, privateFolder); err != nil {
 		return fault.Local.Wrap(err)
 	}
@@ -96,9 +112,8 @@ func visit(dir string, net *network.Network) error {
 	if _, err := Peek(dir); !errors.Is(err, ErrNotJoined) {
 		return err
 	}
-	if err := h.makeKey(); err != nil {
+	if err := giveKey(); err != nil {
 		return err
 	}
-	h.Member.Claim = signed.Sign(h.Key, net.ID, network.Claim{Member: h.Key.ID()}) // so that a locked home knows its id
 	return h.settle()
 }

@@ -30,6 +30,7 @@ const (
 	networkFile    = "network.json"
 	membershipFile = "membership.json" // written last: it says that the join is complete
 	contactsFile   = "contacts.json"
+	formerFile     = "former-contacts.json"
 	groupsFile     = "groups.json"
 	rosterFile     = "roster"
 	workFolder     = "work"
@@ -119,7 +120,7 @@ func Peek(dir string) (*Home, error) {
 		return nil, err
 	}
 	h.followEpochs()
-	if h.Key, err = readKey(h.path(keyFile)); err != nil && !errors.Is(err, ErrProtected) {
+	if h.Key, err = readKey(h.keyPath()); err != nil && !errors.Is(err, ErrProtected) {
 		return nil, err
 	}
 	return h, nil
@@ -137,6 +138,11 @@ func (h *Home) followEpochs() {
 func (h *Home) ID() identity.ID {
 	if h.Key != nil {
 		return h.Key.ID()
+	}
+	if root := h.Root(); root != h.Dir {
+		if first, err := Peek(root); err == nil {
+			return first.ID()
+		}
 	}
 	claim, _ := signed.Open[network.Claim](h.Member.Claim, h.Network.ID) // the join has checked it
 	return claim.Member

@@ -21,7 +21,7 @@ var ErrProtected = errors.New("the key is protected by a passphrase")
 
 // Unlock sets h.Key from a key that is protected.
 func (h *Home) Unlock(passphrase string) error {
-	data, err := disk.ReadFile(h.path(keyFile))
+	data, err := disk.ReadFile(h.keyPath())
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (h *Home) Unlock(passphrase string) error {
 		h.Key, err = identity.ParseSecret(string(secret))
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", h.path(keyFile), err)
+		return fmt.Errorf("%s: %w", h.keyPath(), err)
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (h *Home) Protect(passphrase string) error {
 		}
 		stored = text.Bytes()
 	}
-	path, err := filepath.EvalSymlinks(h.path(keyFile)) // replacing a symlink would leave the key as it was
+	path, err := filepath.EvalSymlinks(h.keyPath()) // replacing a symlink would leave the key as it was
 	if err != nil {
 		return fault.Local.Wrap(err)
 	}

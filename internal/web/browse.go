@@ -12,6 +12,8 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/files/bucket"
+	"baton/internal/files/objectstore"
 	"baton/internal/system/disk"
 )
 
@@ -28,9 +30,20 @@ func placeOf(path string) place {
 
 var errNoPlace = fault.Usage.Errorf("no file or folder is chosen")
 
+func (p place) typed() string { return cmp.Or(string(p.Raw), strings.TrimSpace(p.Text)) }
+
+// pathOrAddress is [place.path] for the place of a package, which may be in a bucket.
+func (p place) pathOrAddress() (string, error) {
+	text := p.typed()
+	if !objectstore.IsAddress(text) {
+		return p.path()
+	}
+	return bucket.Clean(text)
+}
+
 // path returns p as a full path. A ~ at its start is the user's home folder.
 func (p place) path() (string, error) {
-	path := cmp.Or(string(p.Raw), strings.TrimSpace(p.Text))
+	path := p.typed()
 	if path == "" {
 		return "", errNoPlace
 	} else if err := disk.RefuseURL(path); err != nil {
@@ -75,6 +88,9 @@ type localEntry struct {
 // browse lists one page of a local folder, subfolders first. If the path is not a folder, it lists the nearest folder
 // above it. Hidden names appear only if the filter starts with a dot.
 func browse(_ context.Context, q folderQuery) (folder, error) {
+	if objectstore.IsAddress(strings.TrimSpace(q.Place.Text)) { // a bucket is only typed
+		q.Place = place{Text: "~"}
+	}
 	dir, err := q.Place.path()
 	if err != nil {
 		return folder{}, err

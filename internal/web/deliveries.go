@@ -19,6 +19,8 @@ type card struct {
 	SizeUnknown bool `json:"size_unknown,omitempty"`
 	// TeamSigned says that a member of the user's own team has signed.
 	TeamSigned bool `json:"team_signed,omitempty"`
+	// MyPercent is set if the record shows a download of the user's that may still run, wherever that is.
+	MyPercent *int `json:"my_percent,omitempty"`
 	// EarlierIn is where the user has received an earlier version. Only a single delivery's card has it.
 	EarlierIn *place `json:"earlier_in,omitempty"`
 }
@@ -27,7 +29,21 @@ func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
 	teamSigned := status.Partial && slices.ContainsFunc(status.Recipients, func(r baton.Recipient) bool { return r.Team != nil && r.Standing == baton.Complete })
-	return card{Status: status, Label: label, Signed: signed, Named: named, SizeUnknown: !status.HasSize(), TeamSigned: teamSigned}
+	return card{Status: status, Label: label, Signed: signed, Named: named, SizeUnknown: !status.HasSize(), TeamSigned: teamSigned, MyPercent: percentOf(s.client().Identity().ID, status.Recipients)}
+}
+
+// percentOf returns how far a user's download has come, or nil unless it is unfinished and has lately advanced.
+func percentOf(user baton.ID, lines []baton.Recipient) *int {
+	for _, r := range lines {
+		if r.Team != nil {
+			if percent := percentOf(user, r.Team); percent != nil {
+				return percent
+			}
+		} else if (r.ID == user || r.Owner == user) && r.Standing == baton.Receiving && !r.Stalled && !r.HasPart {
+			return &r.Percent
+		}
+	}
+	return nil
 }
 
 // A line is a card in a list, with only the names of its recipients.

@@ -69,7 +69,7 @@ func (s *seconds) optional() *time.Duration {
 // linkTerms returns those of a house's last link.
 func (s *server) linkTerms(ctx context.Context, id baton.DeliveryID, r *http.Request) (linkTerms, error) {
 	last, err := s.client().LastLink(ctx, id.String(), r.URL.Query().Get("name"))
-	return linkTerms{seconds(last.LinkExpires.Seconds()), last.LinkPassphrase}, err
+	return linkTermsOf(last), err
 }
 
 // links returns a delivery's valid links, or only those that the request's body names. It issues no new link.

@@ -19,16 +19,17 @@ func OpenAPI(ctx context.Context, t *testing.T, client *baton.Client) http.Handl
 		t.Fatal(err)
 	}
 	var running sync.WaitGroup
-	running.Go(func() { work.run(ctx) })
+	all := newNetworks(user, work, func(work *transfers) { running.Go(func() { work.run(ctx) }) })
 	t.Cleanup(func() {
 		running.Wait()
+		all.close()
 		work.close()
 	})
-	s := &server{seat: user, gate: newGate("page", func(string) {}), transfers: work, lists: newListCache()}
-	s.gate.sessions[hashed("")] = true
-	routes := s.routes()
+	g := newGate("page", func(string) {})
+	g.sessions[hashed("")] = true
+	routes := siteOf(g, all)
 	return func(w http.ResponseWriter, r *http.Request) {
-		r.Host = s.gate.host
+		r.Host = g.host
 		routes.ServeHTTP(w, r.WithContext(ctx))
 	}
 }

@@ -17,7 +17,8 @@ import (
 // newHome returns a client whose network does not exist.
 func newHome(t *testing.T) *baton.Client {
 	dir := t.TempDir()
-	if _, err := home.PeekOrVisit(t.Context(), dir, network.DeliveryLink{Network: recordtest.NewWorld(5).Net}); err != nil {
+	known := recordtest.NewWorld(5).Net
+	if _, err := home.PeekOrVisit(t.Context(), dir, network.DeliveryLink{Locator: network.Locator{File: known.FileHash()}, Network: known}); err != nil {
 		t.Fatal(err)
 	}
 	client, err := baton.Open(dir)

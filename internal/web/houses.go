@@ -27,13 +27,19 @@ type team struct {
 type linkTerms struct {
 	Expires    seconds `json:"expires,omitempty"`
 	Passphrase bool    `json:"passphrase,omitempty"`
+	Browser    bool    `json:"browser,omitempty"`
+	Page       string  `json:"page,omitempty"` // for a browser, if not the network's
+}
+
+func linkTermsOf(who baton.Who) linkTerms {
+	return linkTerms{seconds(who.LinkExpires.Seconds()), who.LinkPassphrase, who.Browser, who.BrowserPage}
 }
 
 // on converts h to a [baton.Who], and applies the terms if h has links.
 func (t linkTerms) on(h houses) baton.Who {
 	who := h.who()
 	if len(who.Links) > 0 {
-		who.LinkExpires, who.LinkPassphrase = t.Expires.duration(), t.Passphrase
+		who.LinkExpires, who.LinkPassphrase, who.Browser, who.BrowserPage = t.Expires.duration(), t.Passphrase, t.Browser, t.Page
 	}
 	return who
 }
@@ -50,6 +56,11 @@ func (h houses) who() baton.Who {
 // send.
 func (h houses) fix(s *sendJob, client *baton.Client) error {
 	recipients, err := client.Recipients(h.who())
+	s.address(recipients)
+	return err
+}
+
+func (s *sendJob) address(recipients []baton.Recipient) {
 	for _, r := range recipients {
 		switch {
 		case r.Link:
@@ -64,7 +75,6 @@ func (h houses) fix(s *sendJob, client *baton.Client) error {
 			s.Teams = append(s.Teams, t)
 		}
 	}
-	return err
 }
 
 // noteContacts saves the contact names under which the page has shown s's recipients.

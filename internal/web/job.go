@@ -22,13 +22,15 @@ type job struct {
 }
 
 type sendJob struct {
-	More     [][]byte       `json:"more,omitempty"` // further sources
-	Name     string         `json:"name,omitempty"`
-	Exclude  []string       `json:"exclude,omitempty"`
-	Symlinks baton.Symlinks `json:"links,omitempty"`
-	Portable bool           `json:"portable,omitempty"`
-	Title    string         `json:"title"`
-	Note     string         `json:"note"`
+	More      [][]byte       `json:"more,omitempty"` // further sources
+	Name      string         `json:"name,omitempty"`
+	Exclude   []string       `json:"exclude,omitempty"`
+	Symlinks  baton.Symlinks `json:"links,omitempty"`
+	Portable  bool           `json:"portable,omitempty"`
+	OpenFiles bool           `json:"open_files,omitempty"`
+	Urgent    bool           `json:"urgent,omitempty"`
+	Title     string         `json:"title"`
+	Note      string         `json:"note"`
 
 	To        []baton.ID `json:"to"`
 	Teams     []team     `json:"teams,omitempty"`
@@ -36,10 +38,13 @@ type sendJob struct {
 	LinkTerms linkTerms  `json:"link_terms,omitzero"`
 	// Request is an upload link that this home already owns, so that nobody else can use it.
 	Request string `json:"request,omitempty"`
-	// Earlier is the delivery of which this send is the next version. The send inherits its recipients and terms.
-	Earlier     string      `json:"earlier,omitempty"`
-	ChangesOnly bool        `json:"changes_only,omitempty"`
-	Drop        uninherited `json:"drop,omitzero"`
+	// Earlier is the delivery of which this send is the next version.
+	Earlier     string `json:"earlier,omitempty"`
+	ChangesOnly bool   `json:"changes_only,omitempty"`
+	// Approved stands for the new paths that the user has seen and agreed to: see [approvalOf].
+	Approved string `json:"approved,omitempty"`
+	// Drop is for a new version that an earlier release has stored. That has no Copies, and inherits its terms.
+	Drop uninherited `json:"drop,omitzero"`
 	// Called has the recipients' contact names, with the ids that they had when the form was submitted.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has the ids of the recipients whose contact names an earlier version of baton did not save.
@@ -78,22 +83,24 @@ type receiveJob struct {
 	Signed   bool             `json:"signed,omitempty"` // the user had signed before the job began, so a receipt does not end it
 	Later    bool             `json:"later,omitempty"`  // the delivery is a later version
 	Update   bool             `json:"update,omitempty"` // the user has asked to turn an earlier version into this one
+	Urgent   bool             `json:"urgent,omitempty"`
+	// Earlier are the versions before it.
+	Earlier []baton.DeliveryID `json:"earlier,omitempty"`
 
-	// These hold what the user allowed after seeing which files are in the way. They are not stored, so after a
-	// restart the page asks again.
-	replace   []int
-	addBeside bool
+	consent consent
 }
 
 // An outcome is what a finished job has done.
 type outcome struct {
 	Bytes      int64    `json:"bytes"`
-	Path       string   `json:"path,omitempty"` // of what was received
+	Path       string   `json:"path,omitempty"`      // of what was received
+	OldFiles   string   `json:"old_files,omitempty"` // see [baton.Receipt]
 	Partial    bool     `json:"partial,omitempty"`
 	LeftOut    []string `json:"left_out,omitempty"`    // the first few files and folders that a partial receive left out
 	Lacks      int      `json:"lacks,omitempty"`       // how many it left out in all
 	LacksFiles int      `json:"lacks_files,omitempty"` // how many files those are, or hold
 	Repeated   bool     `json:"repeated,omitempty"`    // an earlier send had already handed the delivery off
+	Healed     bool     `json:"healed,omitempty"`      // and this one has made up copies that were missing
 	Safe       bool     `json:"safe,omitempty"`        // see [baton.Handoff] for this field and the next two
 	Delivered  bool     `json:"delivered,omitempty"`
 	Copies     int      `json:"copies,omitempty"`
@@ -106,11 +113,18 @@ type outcome struct {
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
 		sent, err := j.send(ctx, client)
-		return outcome{Bytes: sent.Bytes, SentBytes: sent.SentBytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies, ChangesOnly: sent.ChangesOnly}, err
+		return outcome{Bytes: sent.Bytes, SentBytes: sent.SentBytes, Repeated: sent.Repeated, Healed: sent.Healed, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies, ChangesOnly: sent.ChangesOnly}, err
 	}
 	r := j.Receive
-	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Overwrite: r.Update, Limit: j.Limit})
-	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete, Changes: changesOf(got)}, err
+	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{
+		Out: string(j.Path), Entries: r.Entries, Limit: j.Limit,
+		Replace: r.consent.replace, AddBeside: r.consent.addBeside, Overwrite: r.Update || r.consent.back, NotBack: !r.consent.back,
+	})
+	result := outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete, Changes: changesOf(got)}
+	if got.OldFiles != "" {
+		result.OldFiles = placeOf(got.OldFiles).Text
+	}
+	return result, err
 }
 
 func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, error) {
@@ -142,6 +156,10 @@ type cannotGoOn struct{ error }
 
 func (e cannotGoOn) Unwrap() error { return e.error }
 
+func (j job) urgent() bool {
+	return j.Send != nil && j.Send.Urgent || j.Receive != nil && j.Receive.Urgent
+}
+
 func (j job) paths() []string {
 	paths := []string{string(j.Path)}
 	if j.Send != nil {
@@ -155,11 +173,15 @@ func (j job) paths() []string {
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	o := baton.SendOptions{
-		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
+		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, OpenFiles: s.OpenFiles, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(), ChangesOnly: s.ChangesOnly,
-		NoTitle: s.Drop.Title, NoNote: s.Drop.Note, NoExclude: s.Drop.Exclude, Despite: s.Despite.who(),
+		NoTitle: s.Drop.Title, NoNote: s.Drop.Note, NoExclude: s.Drop.Exclude, Despite: s.Despite.who(), Urgent: s.Urgent,
 	}
-	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {
+	switch o.Request, o.Replaces = s.Request, s.Earlier; {
+	case o.Replaces != "" && s.Copies > 0: // an empty field of the form means none
+		o.NoTitle, o.NoNote, o.NoExclude, o.NeverExpires, o.LinksNeverExpire, o.NoLinkPassphrase = true, true, true, true, true, true
+		o.ApproveNewPaths = func(paths []string) bool { return approvalOf(paths) == s.Approved }
+	case o.Request+o.Replaces != "":
 		o.Keep = nil
 	}
 	return o

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/files/dest"
+	"baton/internal/files/objectstore"
 	"baton/internal/home"
 	"baton/internal/home/memo"
 	"baton/internal/system/disk"
@@ -50,6 +51,9 @@ func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 		return nil, true
 	}
 	name := dest.PartialName(list, dest.Options{Tag: j.Receive.Delivery.String(), Only: only})
+	if objectstore.IsAddress(string(j.Path)) { // it only stands for the unfinished uploads there
+		return []byte(objectstore.Join(string(j.Path), j.Receive.Delivery.String())), true
+	}
 	return lookInto(string(j.Path), func() []byte {
 		out, _, err := disk.Locate(string(j.Path))
 		if err != nil {
@@ -60,9 +64,11 @@ func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 }
 
 // hasData is like [mayExist], for j's hidden folder. It returns presumed while the file system does not answer.
-func (j job) hasData(hidden []byte, presumed bool) bool {
+func (ts *transfers) hasData(j job, hidden []byte, presumed bool) bool {
 	if hidden == nil {
 		return false
+	} else if objectstore.IsAddress(string(j.Path)) {
+		return ts.user.client().HasPartial(j.Receive.Delivery, string(j.Path))
 	} else if has, answered := lookInto(string(j.Path), func() bool { return mayExist(hidden) }); answered {
 		return has
 	}
@@ -109,7 +115,7 @@ func (ts *transfers) findLeftovers() {
 		if found.Hidden == nil {
 			found.Hidden, _ = ts.locate(found.Job)
 		}
-		looks.Go(func() { found.Leftover = found.Job.hasData(found.Hidden, found.Leftover) })
+		looks.Go(func() { found.Leftover = ts.hasData(found.Job, found.Hidden, found.Leftover) })
 	}
 	looks.Wait()
 	ts.mu.Lock()
@@ -137,15 +143,18 @@ func (ts *transfers) discard(number int) error {
 		ts.mu.Unlock()
 		return err
 	}
-	owner, hidden := ts.mayOwnData(t), t.Hidden
+	owner, hidden, j := ts.mayOwnData(t), t.Hidden, t.Job
 	ts.mu.Unlock()
 	if !owner {
 		return fault.Usage.Errorf("another download in the list now uses that data")
 	}
-	if mayExist(hidden) {
-		if err := dest.DiscardAt(string(hidden)); err != nil {
-			return err
-		}
+	if objectstore.IsAddress(string(j.Path)) {
+		err = ts.user.client().DiscardPartial(j.Receive.Delivery, string(j.Path))
+	} else if mayExist(hidden) {
+		err = dest.DiscardAt(string(hidden))
+	}
+	if err != nil {
+		return err
 	}
 	return ts.update(func() (*transfer, error) {
 		ts.drop(func(other *transfer) bool { return other == t && t.State != running })

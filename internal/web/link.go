@@ -29,6 +29,8 @@ type sight struct {
 	label.Label
 	tally
 	Upload *baton.Request `json:"upload,omitempty"` // in place of the rest, for an upload link
+	// Elsewhere, in place of the rest, is the network on which the page has to look again.
+	Elsewhere *knownNetwork `json:"elsewhere,omitempty"`
 }
 
 // look previews a link without using it up. The page then browses the files like those of any delivery.
@@ -38,17 +40,26 @@ func (s *server) look(ctx context.Context, pasted pastedLink) (sight, error) {
 		if err != nil {
 			return sight{}, err
 		}
-		if baton.IsUploadLink(link) {
-			asked, err := client.LookAtRequest(ctx, link)
-			return sight{Upload: &asked}, err
+		seen, err := s.sightOf(ctx, client, link)
+		if errors.Is(err, baton.ErrOtherNetwork) {
+			other, err := s.elsewhere(ctx, link)
+			return sight{Elsewhere: other}, err
 		}
-		seen, err := client.Look(ctx, link)
-		if err != nil {
-			return sight{}, err
-		}
-		t := newTree(seen.Listing)
-		return sight{seen, label.New(t.Name, t.Title, t.Note), tally{Files: t.spans[0].Files, Bytes: t.spans[0].Bytes}, nil}, s.lists.put(ctx, seen.Delivery, t)
+		return seen, err
 	})
+}
+
+func (s *server) sightOf(ctx context.Context, client *baton.Client, link string) (sight, error) {
+	if baton.IsUploadLink(link) {
+		asked, err := client.LookAtRequest(ctx, link)
+		return sight{Upload: &asked}, err
+	}
+	seen, err := client.Look(ctx, link)
+	if err != nil {
+		return sight{}, err
+	}
+	t := newTree(seen.Listing)
+	return sight{Preview: seen, Label: label.New(t.Name, t.Title, t.Note), tally: tally{Files: t.spans[0].Files, Bytes: t.spans[0].Bytes}}, s.lists.put(ctx, seen.Delivery, t)
 }
 
 type linkForm struct {

@@ -19,13 +19,11 @@ type problem struct {
 	Remedy string `json:"remedy,omitempty"` // the button that the page offers
 	Other  string `json:"other,omitempty"`  // the earlier delivery that is the cause
 	Outage bool   `json:"outage,omitempty"`
+	Files  int    `json:"files,omitempty"` // how many are in the way
 
-	inTheWay []int  // the entries that Error names or counts
+	inTheWay []baton.Obstacle
 	refused  houses // the revoked recipients that Error names
 }
-
-// The remedies for what is in the way of a receive.
-const overwrite, addBeside = "overwrite", "beside"
 
 // abandon is the remedy for partial data that keeps its row in the list.
 const abandon = "abandon"
@@ -33,9 +31,6 @@ const abandon = "abandon"
 // The remedies for a send: the user agrees to lose an upload, wants a second delivery, wants a delivery for a revoked
 // recipient, or has to submit the form again.
 const discard, second, despiteRevocation, restart = "discard", "second", "revoked", "restart"
-
-// confirmRecipients is the remedy for a new version that would inherit a former deputy's recipients.
-const confirmRecipients = "name"
 
 // An outage is a query that got no answer in time.
 type outage struct{ error }
@@ -47,11 +42,14 @@ func (o outage) Unwrap() error { return o.error }
 var advice = []struct{ names, hint, remedy string }{
 	{"`baton contact remove", "", "replace"},
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
+	{"without --changes-only", "Put the earlier version's files back, or receive that version again, and resume. Or ask the sender for a version with all its files.", ""},
+	{"this version carries only changes", "This version carries only changes, and its other files may need these as they are. Receive all of it as an update, or choose another folder under Edit.", ""},
 	{"--to-link", "Send to that house by link instead.", ""},
 	{"--follow-links", "Choose in the form what becomes of shortcuts that lead elsewhere.", ""},
-	{"--no-exclude", "In the form for a new version, name them again under Leave out, or tick Leave nothing out.", ""},
-	{"new version's recipients with --to", "In the form for a new version, check the recipients and confirm them.", confirmRecipients},
+	{"--no-exclude", "The form for a new version shows them, and asks whether to send them.", ""},
+	{"new version's recipients with --to", "Check the recipients in the form for a new version.", ""},
 	{"name the recipients with --to", "Add a recipient to this version first, or make a new delivery.", ""},
+	{"--open-files", "Try again once they are closed. If they are finished, tick Send files that are open for writing in the form.", ""},
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
 	{"--only", "Make room and resume, choose another folder under Edit, or receive only some of the files.", ""},
@@ -72,9 +70,11 @@ var rerun = strings.NewReplacer("run the same command again", "resume", "run the
 // commands matches, in a send's warnings, the commands for which the delivery's page has a button.
 var commands = regexp.MustCompile("(run )?`baton (add|cancel)[^`]*`")
 
+var patternFlags = strings.NewReplacer("; --no-exclude sends every file", "", "your --exclude takes the place of the earlier version's", "Leave out lacks the earlier version's")
+
 // inPageWords returns a warning as the page shows it.
 func inPageWords(warning string) string {
-	warning = strings.Replace(warning, "; --no-exclude sends every file", "", 1)
+	warning = patternFlags.Replace(warning)
 	return commands.ReplaceAllStringFunc(warning, func(command string) string {
 		button := "Add"
 		if strings.Contains(command, "cancel") {
@@ -93,12 +93,7 @@ var withoutUpdate = strings.NewReplacer("; or "+chain.MovedHint, "", "; or "+tra
 func problemOf(err error) *problem {
 	hint := withoutUpdate.Replace(fault.Hint(err))
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(hint)), Outage: errors.As(err, new(outage))}
-	if p.aboutProxy() || p.aboutLink(err) {
-		return p
-	} else if blocking, is := errors.AsType[*baton.InTheWay](err); is {
-		return p.about(blocking)
-	}
-	if p.aboutSend(err) {
+	if p.aboutProxy() || p.aboutLink(err) || p.aboutFolder(err) || p.aboutSend(err) {
 		return p
 	} else if errors.Is(err, errLeftover) {
 		p.Remedy = abandon
@@ -140,6 +135,8 @@ func (p *problem) aboutSend(err error) bool {
 	case errors.As(err, new(cannotGoOn)):
 		p.Error = "this send can't go on with its delivery: the files have changed, or it has ended"
 		p.Hint, p.Remedy = "Choose Edit, check the recipients, and send it anew.", restart
+	case errors.As(err, new(*baton.NewPathsError)):
+		p.Hint = "Choose Edit, which shows them and asks whether to send them."
 	case isRevoked:
 		p.Error, p.Hint = refusal.Error(), "Nothing was sent. Under Edit, leave them out. If you do mean them, choose Send after all."
 		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
@@ -152,18 +149,4 @@ func (p *problem) aboutSend(err error) bool {
 		return false
 	}
 	return true
-}
-
-// about gives p the remedy for what is in the way, if there is one.
-func (p *problem) about(blocking *baton.InTheWay) *problem {
-	const otherwise = "move them away and resume, or choose another folder under Edit."
-	switch {
-	case blocking.Blocked:
-		p.Hint = "A folder with things in it is never replaced, so " + otherwise
-	case len(blocking.Entries) > 0:
-		p.Hint, p.Remedy, p.inTheWay = "Replace them, "+otherwise+" Nothing else is replaced.", overwrite, blocking.Entries
-	default:
-		p.Hint, p.Remedy = "Add the package beside those files, which stay as they are, or choose another folder under Edit.", addBeside
-	}
-	return p
 }

@@ -16,7 +16,7 @@ type destination struct {
 
 func (d destination) job() (job, error) {
 	limit, badLimit := parseLimit(d.Limit)
-	path, err := d.Place.path()
+	path, err := d.Place.pathOrAddress()
 	return job{Path: []byte(path), Limit: limit, Receive: &receiveJob{}}, cmp.Or(badLimit, err)
 }
 
@@ -67,6 +67,12 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 		return transferView{}, err
 	}
 	j.Receive.Signed, j.Receive.Later = status.Mine == baton.Complete, status.Replaces != baton.DeliveryID{}
+	j.Receive.Urgent = status.Urgent
+	for _, other := range status.Versions {
+		if other.Version < status.Version {
+			j.Receive.Earlier = append(j.Receive.Earlier, other.Delivery)
+		}
+	}
 	j.Receive.Update = j.Receive.Update && j.Receive.Later // a first version would replace any file
 	if j.Receive.Update {
 		if err := s.checkUpdatable(ctx, j, status); err != nil {
@@ -80,5 +86,5 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 		return transferView{}, context.Cause(ctx)
 	}
 	heading := cmp.Or(s.client().Label(id).Heading(), untitled(id))
-	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)
+	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String(), Version: status.Version}, replaces)
 }

@@ -95,8 +95,12 @@ func (t *transfer) obstacle(j job) string {
 		return "you have chosen other files"
 	case old.Title != now.Title || old.Note != now.Note:
 		return "the title and the note are uploaded with the files"
+	case old.ChangesOnly != now.ChangesOnly:
+		return "you have changed whether only the changes are sent"
 	case old.Copies != now.Copies:
 		return "a delivery keeps its number of copies"
+	case old.Urgent != now.Urgent:
+		return "a delivery is urgent, or not, from its start"
 	case now.Again:
 		return "you have ticked Make a new delivery"
 	}
@@ -126,6 +130,7 @@ func (ts *transfers) goOn(number int, j job, changes amendment, row transferView
 		first.AmendedBefore = t.owesEdits()
 		first.Amended, first.Called, first.Unnamed, first.Portable = t.Delivery, j.Send.Called, nil, j.Send.Portable
 		first.Added = housesOf(append(without(first.Added.namings(), append(changes.dropped(), changes.added()...)), changes.added()...))
+		first.Approved, first.OpenFiles = j.Send.Approved, j.Send.OpenFiles
 		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links
 		t.Job.Send, t.Job.Limit = &first, j.Limit
 		t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders

@@ -30,7 +30,7 @@ func (j job) work() job {
 	}
 	if j.Receive != nil {
 		receive := *j.Receive
-		receive.Signed, receive.Later, receive.Update = false, false, false
+		receive.Signed, receive.Later, receive.Update, receive.Earlier = false, false, false, nil
 		j.Receive = &receive
 	}
 	return j

@@ -40,7 +40,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		if now, answered := ts.locate(j); answered {
 			hidden = now
 		}
-		leftover := err != nil && j.hasData(hidden, true)
+		leftover := err != nil && ts.hasData(j, hidden, true)
 		var overwritten [][]byte
 		var after *baton.Status
 		if err == nil {
@@ -53,7 +53,9 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		}
 		_ = ts.update(func() (*transfer, error) {
 			t.finish(result, err, context.Cause(ctx))
-			t.Hidden = hidden
+			if t.Hidden = hidden; t.State == failed && j.Receive != nil && !leftover && !t.Arrived { // nothing is kept
+				t.Done = 0
+			}
 			t.Leftover = leftover && ts.mayOwnData(t)
 			if after != nil {
 				ts.follow(t, after)

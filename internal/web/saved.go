@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"baton"
+	"baton/internal/files/objectstore"
 )
 
 // A saving is what one finished download has put on the disk.
@@ -44,17 +45,17 @@ const mostOverwritten = 1000
 // replacedBy returns the paths that the user has let j replace, by name or by an update. since may be nil.
 func (ts *transfers) replacedBy(j job, since *changes) (paths [][]byte) {
 	changed := cmp.Or(since, new(changes)).changed
-	if j.Receive == nil || len(j.Receive.replace)+len(changed) == 0 {
+	if j.Receive == nil || len(j.Receive.consent.replace)+len(changed) == 0 {
 		return nil
 	}
 	list := ts.keptListing(j.Receive)
 	if list == nil {
 		return nil
-	} else if len(j.Receive.replace)+len(changed) > mostOverwritten || len(list.Entries) == 1 {
+	} else if len(j.Receive.consent.replace)+len(changed) > mostOverwritten || len(list.Entries) == 1 {
 		return [][]byte{[]byte(list.Path(0))}
 	}
-	for _, i := range j.Receive.replace {
-		paths = append(paths, []byte(list.Path(i)))
+	for _, given := range j.Receive.consent.replace {
+		paths = append(paths, []byte(list.Path(given.Entry)))
 	}
 	for _, inner := range changed {
 		paths = append(paths, []byte(path.Join(list.Path(0), inner)))
@@ -101,6 +102,9 @@ func (s saving) holds(name string, isFile bool, size int64) bool {
 		if s.lost[above] {
 			return false
 		}
+	}
+	if objectstore.IsAddress(s.out) { // only a receive or a check looks there
+		return true
 	}
 	there, _ := lookInto(s.out, func() bool {
 		info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(name)))

@@ -10,21 +10,23 @@ import (
 	"time"
 
 	"baton"
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/files/objectstore"
 	"baton/internal/home/label"
 )
 
 // contents are the fields that decide which files are sent.
 type contents struct {
-	Places   []place        `json:"places"`
-	Name     string         `json:"name"`
-	Exclude  []string       `json:"exclude,omitempty"`
-	Symlinks baton.Symlinks `json:"symlinks"`
-	Portable bool           `json:"portable,omitempty"`
-	// Earlier is the delivery of which this is the next version. The form then has no terms, and needs no recipients.
-	Earlier string      `json:"earlier,omitempty"`
-	Drop    uninherited `json:"drop,omitzero"`
+	Places    []place        `json:"places"`
+	Name      string         `json:"name"`
+	Exclude   []string       `json:"exclude,omitempty"`
+	Symlinks  baton.Symlinks `json:"symlinks"`
+	Portable  bool           `json:"portable,omitempty"`
+	OpenFiles bool           `json:"open_files,omitempty"`
+	Earlier   string         `json:"earlier,omitempty"` // the delivery of which this is the next version
+	Again     bool           `json:"again"`
 }
 
 // quotedInPattern matches the parts of a pattern in which a comma can't be meant as a separator.
@@ -33,11 +35,13 @@ var quotedInPattern = regexp.MustCompile(`\\.|\[[^]]*\]|\{[^}]*\}`)
 func (c contents) job() (job, error) {
 	var paths [][]byte
 	for _, p := range c.Places {
-		path, err := p.path()
+		path, err := p.pathOrAddress()
 		if err != nil {
 			return job{}, err
 		}
-		if _, err := os.Stat(path); err != nil {
+		if objectstore.IsAddress(path) {
+			path = p.typed() // a slash at its end says that no object of that name is meant
+		} else if _, err := os.Stat(path); err != nil {
 			return job{}, fault.Local.Wrap(err)
 		}
 		paths = append(paths, []byte(path))
@@ -51,39 +55,51 @@ func (c contents) job() (job, error) {
 				"Put each pattern on a line of its own. For a comma in a name, write [,]")
 		}
 	}
-	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks, Portable: c.Portable, Earlier: c.Earlier, Drop: c.Drop}}, nil
+	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks, Portable: c.Portable, OpenFiles: c.OpenFiles, Earlier: c.Earlier, Again: c.Again}}, nil
 }
 
 type tally struct {
 	Files    int      `json:"files"`
 	Bytes    int64    `json:"bytes"`
 	Warnings []string `json:"warnings,omitempty"`
-	// To are the recipients that a new version inherits. If Unconfirmed is set, the user must confirm them.
-	To          []baton.Recipient `json:"to,omitempty"`
-	Unconfirmed *problem          `json:"unconfirmed,omitempty"`
+	// NewPaths are those of a new version that need the user's consent, which Approval stands for.
+	NewPaths []string `json:"new_paths,omitempty"`
+	Approval string   `json:"approval,omitempty"`
 }
 
 // preview counts the files that would be sent.
-func (s *server) preview(ctx context.Context, c contents) (tally, error) {
+func (s *server) preview(ctx context.Context, c contents) (t tally, _ error) {
 	if len(c.Places) > 1 {
 		c.Name = cmp.Or(c.Name, "delivery") // the user may not have typed a name yet
 	}
 	j, err := c.job()
 	if err != nil {
-		return tally{}, err
+		return t, err
+	}
+	if c.Earlier != "" { // the form has its own recipients and terms, and these keep the rehearsal from inheriting any
+		j.Send.To, j.Send.Copies = []baton.ID{s.client().Identity().ID}, 1
+	}
+	o := j.sendOptions()
+	o.ApproveNewPaths = func(paths []string) bool {
+		for _, path := range paths {
+			t.NewPaths = append(t.NewPaths, printable.Text(path))
+		}
+		t.Approval = approvalOf(paths)
+		return true
 	}
 	var warnings []string
-	ctx, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, inPageWords(message)) }})
-	planned, err := s.client().Rehearse(ctx, j.sendOptions())
+	watched, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, inPageWords(message)) }})
+	planned, err := s.client().Rehearse(watched, o)
 	stop()
 	if err != nil {
-		if p := problemOf(err); p.Remedy == confirmRecipients {
-			return tally{To: planned.To, Unconfirmed: p}, nil
-		}
 		return tally{}, err
 	}
+	if earlier, err := delivery.ParseID(c.Earlier); err == nil {
+		warnings = append(s.losses(ctx, baton.DeliveryID(earlier), planned.Files), warnings...)
+	}
 	all := newTree(planned.Files).spans[0]
-	return tally{Files: all.Files, Bytes: all.Bytes, Warnings: warnings[:min(len(warnings), maxWarnings)], To: planned.To}, nil
+	t.Files, t.Bytes, t.Warnings = all.Files, all.Bytes, warnings[:min(len(warnings), maxWarnings)]
+	return t, nil
 }
 
 // seconds are a period as the page counts it.
@@ -109,9 +125,10 @@ type sendForm struct {
 	Title   string `json:"title"`
 	Note    string `json:"note"`
 	Copies  int    `json:"copies"`
-	Again   bool   `json:"again"`
+	Urgent  bool   `json:"urgent,omitempty"`
 
-	ChangesOnly bool `json:"changes_only,omitempty"`
+	ChangesOnly bool   `json:"changes_only,omitempty"`
+	Approved    string `json:"approved,omitempty"` // the [tally.Approval] that the user has given
 }
 
 // send queues a send, unless the form has a mistake that can be found at once.
@@ -124,14 +141,14 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 		return transferView{}, err
 	}
 	send := j.Send
-	send.Title, send.Note, send.Holders, send.Copies, send.Again = f.Title, f.Note, f.Holders, f.Copies, f.Again
+	send.Title, send.Note, send.Holders, send.Copies = f.Title, f.Note, f.Holders, cmp.Or(f.Copies, baton.DefaultCopies)
 	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
-	send.LinkTerms = f.LinkTerms
+	send.LinkTerms, send.ChangesOnly, send.Approved, send.Urgent = f.LinkTerms, f.ChangesOnly, f.Approved, f.Urgent
 	contacts, err := s.client().Contacts()
-	if send.ChangesOnly = f.ChangesOnly; f.Earlier == "" || len(f.To.namings()) > 0 {
-		err = cmp.Or(err, f.To.fix(send, s.client()))
+	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err == nil && f.ChangesOnly {
+		err = s.keepSigners(ctx, send)
 	}
-	if err = cmp.Or(err, j.sendOptions().Check()); err != nil {
+	if err != nil {
 		return transferView{}, err
 	}
 	send.noteContacts(contacts)
@@ -166,8 +183,8 @@ func (j job) label() baton.Label {
 func (j job) sendForm(was plan, contacts map[string]baton.ID) sendForm {
 	s := j.Send
 	f := sendForm{
-		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable},
-		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders, was.LinkTerms}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, Again: s.Again,
+		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, OpenFiles: s.OpenFiles, Earlier: s.Earlier, Again: s.Again},
+		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders, was.LinkTerms}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, ChangesOnly: s.ChangesOnly, Urgent: s.Urgent,
 	}
 	for _, path := range j.paths() {
 		f.Places = append(f.Places, placeOf(path))

@@ -34,10 +34,10 @@ type Config struct {
 	ShowLoginURL func(url string)
 }
 
-// A server is one run of [Run].
+// A server answers the page about one network.
 type server struct {
 	*seat
-	gate      *gate
+	api       http.Handler
 	transfers *transfers
 	lists     *listCache
 }
@@ -59,15 +59,21 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fault.WithHint(err, "choose another --port, or leave it out")
 	}
-	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.ShowLoginURL), transfers: work, lists: newListCache()}
 	group, ctx := errgroup.WithContext(ctx)
+	all := newNetworks(user, work, func(work *transfers) {
+		group.Go(func() error {
+			work.run(ctx)
+			return nil
+		})
+	})
+	defer all.close()
 	site := &http.Server{
-		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },
+		Handler: siteOf(newGate(listener.Addr().String(), config.ShowLoginURL), all), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	group.Go(func() error { return site.Serve(listener) })
 	group.Go(func() error {
-		work.run(ctx)
+		<-ctx.Done()
 		return site.Close()
 	})
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
@@ -84,6 +90,11 @@ func (s *server) routes() http.Handler {
 	joined.Handle("GET /api/deputies", answer(s.deputies))
 	joined.Handle("POST /api/deputies/add", change(s.addDeputy))
 	joined.Handle("POST /api/deputies/remove", change(s.removeDeputy))
+	joined.Handle("GET /api/queue", answer(s.queue))
+	joined.Handle("POST /api/queue/first", change(s.putFirst))
+	joined.Handle("POST /api/queue/limit", change(s.limitQueue))
+	joined.Handle("GET /api/cards", answer(s.heldCards))
+	joined.Handle("POST /api/cards/allow", change(s.allowCard))
 	joined.Handle("GET /api/regions", answer(s.regions))
 
 	joined.Handle("GET /api/deliveries", answer(s.deliveries))
@@ -97,6 +108,7 @@ func (s *server) routes() http.Handler {
 	joined.Handle("GET /api/deliveries/{id}/log.csv", answer(s.historyTable))
 	joined.Handle("GET /api/log.csv", answer(s.historyTable))
 	joined.Handle("GET /api/deliveries/{id}/link-terms", about(s.linkTerms))
+	joined.Handle("GET /api/deliveries/{id}/next", named(s.nextVersion))
 	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
 	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
 
@@ -109,6 +121,7 @@ func (s *server) routes() http.Handler {
 	joined.Handle("POST /api/send", change(s.send))
 	joined.Handle("POST /api/receive", change(s.receive))
 	joined.Handle("GET /api/transfers/{number}/form", answer(s.formOf))
+	joined.Handle("GET /api/transfers/{number}/obstacles", answer(s.obstacles))
 	joined.Handle("POST /api/transfers/{number}/{action}", answer(s.steer))
 
 	api := http.NewServeMux()
@@ -120,12 +133,15 @@ func (s *server) routes() http.Handler {
 	api.Handle("POST /api/link", change(s.receiveByLink))
 	api.Handle("GET /api/transfers", answer(s.watch))
 	api.Handle("/api/", s.taken(joined))
+	return api
+}
 
+func siteOf(g *gate, api http.Handler) http.Handler {
 	site := http.NewServeMux()
-	site.Handle("POST /api/session", s.gate.ownerOnly(http.MaxBytesHandler(change(s.gate.signIn), maxSignInBytes)))
-	site.Handle("/api/", s.gate.signedIn(api))
+	site.Handle("POST /api/session", g.ownerOnly(http.MaxBytesHandler(change(g.signIn), maxSignInBytes)))
+	site.Handle("/api/", g.signedIn(api))
 	site.HandleFunc("/", serveFile)
-	return s.gate.guard(site)
+	return g.guard(site)
 }
 
 func setProxy(_ context.Context, proxy baton.Proxy) (struct{}, error) {

@@ -22,17 +22,26 @@ func (ts *transfers) end(t *transfer, how state) {
 	}
 }
 
-// absorb ends the idle rows that were earlier attempts at t's work. If t received the whole package, it also marks
-// the finished rows of that delivery as signed for.
+// absorb ends the idle rows that were earlier attempts at t's work, and the unfinished rows that t has left behind. If
+// t received the whole package, it also marks the finished rows of that delivery as signed for.
 func (ts *transfers) absorb(t *transfer) {
 	for _, other := range slices.Clone(ts.list) {
-		if t.State.final() && other.State.idle() && t.covers(other) {
+		switch behind := t.leavesBehind(other); {
+		case behind && other.State == running:
+			other.cut(replaced)
+		case behind && !other.State.final(), t.State.final() && other.State.idle() && t.covers(other):
 			ts.end(other, replaced)
 		}
 		if t.State == done && other.State == done && t.Job.Receive != nil && !t.Outcome.Partial && t.Delivery == other.Delivery {
 			other.Since.Signed = true
 		}
 	}
+}
+
+// leavesBehind reports whether t has put all of a later version into the folder that other receives into.
+func (t *transfer) leavesBehind(other *transfer) bool {
+	return t.State == done && t.Job.Receive != nil && other.Job.Receive != nil && !t.Outcome.Partial &&
+		slices.Contains(t.Job.Receive.Earlier, other.Job.Receive.Delivery) && t.sharesFolder(other)
 }
 
 func (t *transfer) covers(other *transfer) bool {
@@ -75,19 +84,22 @@ func (ts *transfers) settle(statuses ...baton.Status) {
 // follow updates t from the status s, and reports whether t has changed.
 func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 	before, ending := t.Since, t.ending(s)
+	if s.Version > t.Version { // a first version gets its number with the second
+		t.Version, changed = s.Version, true
+	}
 	switch {
 	case t.State == done:
 		t.Since.take(s)
-		return t.Sending && t.readdress(s) || t.Since != before
+		return t.Sending && t.readdress(s) || t.Since != before || changed
 	case t.State.idle() && ending != "", t.State == revoked && ending != revoked && ending != "",
-		t.State == queued && !t.Sending && ending == cancelled:
+		t.State == queued && !t.Sending && (ending == cancelled || ending == revoked):
 		ts.end(t, ending)
 		return true
 	case t.State == revoked && ending == "": // the sender has named the user again
 		t.State = stopped
 		return true
 	}
-	return false
+	return changed
 }
 
 // readdress gives a finished send the recipients that s has now, and reports whether they have changed.

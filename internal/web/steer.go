@@ -10,6 +10,8 @@ import (
 
 var errGone = fault.NotFound.Errorf("that transfer is no longer in the list")
 
+var errFailedAnew = fault.WithHint(fault.Usage.Errorf("that transfer has failed anew since you were asked"), "Nothing was done. Read its row, and choose again.")
+
 // errLeftover refuses to remove a row that has partial data of which the page did not know.
 var errLeftover = fault.Usage.Errorf("that download has left partial data")
 
@@ -76,16 +78,9 @@ func (ts *transfers) steer(number int, action, shown string) error {
 		case action == "resume":
 			t.resume()
 		case t.offers(action) && shown != t.Problem.Error: // another tab has resumed it
-			err = fault.WithHint(fault.Usage.Errorf("that transfer has failed anew since you were asked"), "Nothing was done. Read its row, and choose again.")
-		case (action == overwrite || action == addBeside) && t.offers(action) && t.Job.Receive != nil:
-			r := *t.Job.Receive // a copy, since other goroutines may be reading the original
-			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true
-			t.Job.Receive = &r
-			t.resume()
-		case action == "update" && (t.offers(overwrite) || t.offers(addBeside)) && t.Job.Receive != nil && t.Job.Receive.Later:
-			r := *t.Job.Receive
-			r.Update, t.Job.Receive = true, &r
-			t.resume()
+			err = errFailedAnew
+		case t.takesConsent(action):
+			t.allow(action)
 		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
 			s := *t.Job.Send // a copy, since other goroutines may be reading the original
 			s.Second, s.Despite, t.Job.Send = true, s.Despite.with(t.Refused), &s

@@ -38,6 +38,7 @@ type transferView struct {
 	Place    string `json:"place"`
 	State    state  `json:"state"`
 	Delivery string `json:"delivery,omitempty"`
+	Version  int    `json:"version,omitempty"` // if the package is known to have several
 	Limit    int64  `json:"limit"`
 
 	To      []string      `json:"to,omitempty"` // the first few recipients; Named counts them all
@@ -82,8 +83,8 @@ type transfer struct {
 	Job job `json:"job"`
 	// Hidden is where a receive keeps its partial data, once that is known.
 	Hidden []byte `json:"hidden,omitempty"`
-	// InTheWay has the entries that the problem of a receive names or counts.
-	InTheWay []int `json:"in_the_way,omitempty"`
+	// InTheWay has the files that the problem of a receive lists.
+	InTheWay []baton.Obstacle `json:"obstacles,omitempty"`
 	// Refused has the revoked recipients that the problem of a send names.
 	Refused houses `json:"refused,omitzero"`
 	// Overwritten has the paths of a finished receive that a later receive has replaced. They are relative to its
@@ -120,9 +121,13 @@ func (t *transfer) change(j job) {
 	t.Job = j
 }
 
+// resume queues an idle transfer. What the user had given up for its last run is no longer given up.
 func (t *transfer) resume() {
-	if t.State.idle() {
-		t.State = queued
+	if !t.State.idle() {
+		return
+	}
+	if t.State = queued; t.Job.Receive != nil {
+		t.changeReceive(func(r *receiveJob) { r.consent = consent{addBeside: r.consent.addBeside} })
 	}
 }
 
@@ -141,5 +146,8 @@ func (t *transfer) finish(result outcome, err, cut error) {
 	default:
 		t.State, t.Problem = failed, problemOf(err)
 		t.InTheWay, t.Refused = t.Problem.inTheWay, t.Problem.refused
+		if t.mayUpdate() {
+			t.Problem.Hint = updateFirst + t.Problem.Hint
+		}
 	}
 }

@@ -1,15 +1,19 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"sync"
 
 	"baton"
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
+	"baton/internal/core/pace"
 	"baton/internal/home"
+	"baton/internal/home/queue"
 	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
@@ -24,8 +28,8 @@ const (
 	maxWarnings = 120
 )
 
-// transfers is the queue of a home's sends and receives. It outlives the page
-// in the browser and, on disk, the program.
+// transfers is the list of the page's sends and receives, which run when the home's queue says so. It outlives the
+// page in the browser and, on disk, the program.
 type transfers struct {
 	user  *seat
 	file  transferFile
@@ -62,8 +66,8 @@ func openTransfers(user *seat) (*transfers, error) {
 		if send := t.Job.Send; send != nil && send.Called == nil {
 			send.recallContacts(t.To)
 		}
-		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version of baton did not save the entries, so Resume asks again
-			t.Problem.Remedy = ""
+		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version of baton did not save what the files held
+			t.Problem.Hint, t.Problem.Remedy = "Resume, and choose what becomes of them.", ""
 		}
 	}
 	ts.findLeftovers()
@@ -75,24 +79,64 @@ const fewFlows = 512
 
 func (ts *transfers) close() { ts.file.unlock() }
 
-// run starts queued transfers as slots come free. Once ctx ends, it returns
-// when all have stopped.
+// run starts and pauses transfers as their turns come and go. Once ctx ends, it returns when all have stopped.
 func (ts *transfers) run(ctx context.Context) {
+	member := queue.Of(&home.Home{Dir: ts.user.dir}).Join("page", pace.Limit{}, func(string) {}) // saving the list warns of such a home
+	defer member.Leave()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	held := wait.Crew[baton.DeliveryID]{Work: ts.hold}
 	defer held.Set(ctx)
 	for ctx.Err() == nil {
 		ts.mu.Lock()
-		for t := ts.next(); t != nil; t = ts.next() {
-			workers.Go(ts.start(ctx, t))
+		entries, changed := ts.entries(), ts.changed
+		ts.mu.Unlock()
+		turns := member.Plan(ts.slots, entries)
+		paced := map[string]context.Context{}
+		for key := range turns {
+			paced[key] = member.Pace(ctx, key) //nolint:fatcontext // each is made from ctx
 		}
-		changed, waiting := ts.changed, ts.queuedReceives()
+		ts.mu.Lock()
+		if changed == ts.changed { // or else the plan is made again
+			ts.takeTurns(paced, &workers)
+		}
+		waiting := ts.queuedReceives()
 		ts.mu.Unlock()
 		held.Set(ctx, waiting...)
 		select {
 		case <-changed:
+		case <-member.Changed():
 		case <-ctx.Done():
+		}
+	}
+}
+
+func (t *transfer) key() string { return strconv.Itoa(t.Number) }
+
+// entries returns what runs or could run, the oldest row first.
+func (ts *transfers) entries() (all []queue.Entry) {
+	for _, t := range ts.list {
+		if t.State == running || t.State == queued && !slices.ContainsFunc(ts.list, t.waitsFor) {
+			all = append(all, queue.Entry{Key: t.key(), Sending: t.Sending, Urgent: t.Job.urgent(), Delivery: t.Delivery, Title: t.Heading})
+		}
+	}
+	return all
+}
+
+// takeTurns pauses the transfers that have no context in turns, and starts those that have one.
+func (ts *transfers) takeTurns(turns map[string]context.Context, workers *sync.WaitGroup) {
+	free := ts.slots
+	for _, t := range ts.list {
+		if t.State != running {
+			continue
+		} else if free--; turns[t.key()] == nil {
+			t.cut(cmp.Or(t.then, queued))
+		}
+	}
+	for _, t := range ts.list {
+		if ctx := turns[t.key()]; ctx != nil && ctx.Err() == nil && free > 0 && t.State == queued && !slices.ContainsFunc(ts.list, t.waitsFor) {
+			free--
+			workers.Go(ts.start(ctx, t))
 		}
 	}
 }
@@ -104,22 +148,6 @@ func (ts *transfers) queuedReceives() (ids []baton.DeliveryID) {
 		}
 	}
 	return ids
-}
-
-func (ts *transfers) next() (first *transfer) {
-	free := ts.slots
-	for _, t := range slices.Backward(ts.list) {
-		if t.State == running {
-			free--
-		}
-		if t.State == queued && !slices.ContainsFunc(ts.list, t.waitsFor) {
-			first = t
-		}
-	}
-	if free <= 0 {
-		return nil
-	}
-	return first
 }
 
 // waitsFor reports whether other is a running send that holds the journal that t would need.

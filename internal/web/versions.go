@@ -12,14 +12,16 @@ import (
 	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/files/objectstore"
 )
 
 // changes are [baton.Changes] as a transfer's row shows them.
 type changes struct {
-	Added   someFiles `json:"added"`
-	Changed someFiles `json:"changed"`
-	Removed someFiles `json:"removed"`
-	Kept    someFiles `json:"kept"` // what is in the folder, and not in the version
+	Added    someFiles `json:"added"`
+	Changed  someFiles `json:"changed"`
+	Removed  someFiles `json:"removed"`
+	Kept     someFiles `json:"kept"` // what is in the folder, and not in the version
+	InFolder bool      `json:"in_folder,omitempty"`
 
 	changed []string // all of them, inside the package
 }
@@ -36,12 +38,12 @@ func changesOf(got baton.Receipt) *changes {
 	}
 	some := func(paths []string) (files someFiles) {
 		for _, path := range paths[:min(len(paths), shownNames)] {
-			files.First = append(files.First, printable.Text(strings.TrimPrefix(path, got.Path+string(filepath.Separator))))
+			files.First = append(files.First, printable.Text(strings.TrimPrefix(strings.TrimPrefix(path, got.Path+string(filepath.Separator)), got.Path+"/")))
 		}
 		files.Count = len(paths)
 		return files
 	}
-	return &changes{some(c.Added), some(c.Changed), some(c.Removed), some(got.Extra), c.Changed}
+	return &changes{some(c.Added), some(c.Changed), some(c.Removed), some(got.Extra), c.InFolder, c.Changed}
 }
 
 // earlierPlace returns the folder that has the user's copy of an earlier version, or nil. A whole copy comes before a
@@ -72,6 +74,9 @@ func (s *server) earlierPlace(status baton.Status) *place {
 
 // lacks reports whether a folder has answered that it has nothing at a path, which is written with slashes.
 func lacks(folder, path string) bool {
+	if objectstore.IsAddress(folder) { // only the receive looks there
+		return false
+	}
 	absent, _ := lookInto(folder, func() bool {
 		_, err := os.Lstat(filepath.Join(folder, filepath.FromSlash(path)))
 		return errors.Is(err, fs.ErrNotExist)

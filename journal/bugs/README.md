@@ -1,10 +1,16 @@
 # Bugs
 
-One page for each cause, those that are not wholly mended first. Models found, mended and tested them all.
+One page for each cause, those that are not wholly mended first. Models found, mended and tested them all. A script that a page names is in `scripts/bugs`, unless [a Go test has taken its place](../fewer-scripts.md#dropping-scripts).
 
-## Since commit 9f0f77b
+## Since commit f6dab36
 
-Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. The [README](../../README.md#known-issues) describes the open ones for users.
+Most of these fixes replaced a guess by a rule, and [the journal's index](../README.md#rules-in-place-of-guesses) lists their pages. Two have pages here: [an update showed all as received](update-showed-all-as-received.md), and [a finished part showed as stalled](finished-part-showed-as-stalled.md).
+
+## From commit 9f0f77b to f6dab36
+
+The states in this table are those at f6dab36. Each page has its present state.
+
+Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. [Known issues](../../docs/known-issues.md) describes the open ones for users.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
@@ -216,7 +222,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 ## Before commit 9f0f77b
 
 Rows are those of the list of known bugs at commit da7122e: T for tests, A and P1 to P5 for losses, B and the other P for wrong answers, C for hangs, D for other promises, and K for those with no script.
-The scripts that a page names are in `scripts/bugs`. Those about reruns and revoked recipients went with [their rules](../send-never-edits.md).
+The scripts about reruns and revoked recipients went with [their rules](../send-never-edits.md).
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|

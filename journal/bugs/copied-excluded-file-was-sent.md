@@ -12,3 +12,5 @@ A send now notes each excluded file's size and modification time, and still read
 Equal bytes alone were the first idea, but they don't say which file is the copy. A build may copy a new take to an excluded `latest.mov`, so the excluded file must be unchanged. A sender may restore `scene` from `scene.bak`, so the path must be new. Empty files, and bytes that a sent file has too, give nothing away.
 
 [Other copies](saved-excluded-file-is-sent.md) are still sent.
+
+The comparison of bytes was later removed, and its cost with it. [One rule for new paths](../inherited-patterns.md) took its place.

@@ -1,6 +1,6 @@
 # After a deputy's removal, a correction inherited only the time that was left
 - Rows: new
-- Scripts: removal-shortens-what-a-correction-inherits
+- Scripts: none
 - Tests: TestACorrectionInheritsTheWholePeriodOfAnExpiryThatWasRestated
 - State: mended
 - Cost: a version that was given 30 days, and two more on its last day, passes on 30 days and not two

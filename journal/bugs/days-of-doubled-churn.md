@@ -1,8 +1,8 @@
 # A full network lost deliveries if churn stayed doubled for two days
 - Rows: A16
-- Scripts: crowd-leaves-repair-a-third
+- Scripts: crowd-leaves-repair-a-third, wrong-uplink-starves-repair
 - Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines, TestRepairAndUsersEachKeepTheirPart, TestRepairKeepsItsPartOfASlowLine, TestBurstsOfAFullLineCostRepairNothing, TestCrowdsDuringDoubledChurnLoseNothing
-- State: mended on lines of the declared speed; slower ones were not measured
+- State: mended; [a later entry](../sharing-a-measured-line.md) covers lines that are not as declared
 - Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk. While a holder serves repair, users get just under a fifth of its full uplink, where one recipient got four fifths, and up to 15% of it can go unused
 
 Listed by a model that read the journal, as a risk. Run for three days, it was a loss.

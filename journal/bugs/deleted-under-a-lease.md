@@ -2,7 +2,7 @@
 - Rows: A8
 - Scripts: shorter-keep-ends-a-running-lease, stopped-download-is-deleted-before-30-minutes, second-receive-deletes-under-the-first, quick-download-takes-no-lease
 - Tests: TestNoOrderOfShorterTermsReleasesUnderALease, TestLeasesAfterShorterTermsKeepTheirLimit, TestALeaseCoversTheProgressSinceItsLastRenewal, TestAReceiveHasALeaseBeforeItHasTheFileList, TestTheDataStaysAfterTheQuickestDownload
-- State: mended
+- State: mended; [a download that finishes](../lease-for-each-download.md) has since ended its own lease
 - Cost: data stays for up to 45 minutes after any download, however small the package. Each download signs one more statement. A quick part, or a quick second fetch, waits one more round trip
 
 Found by models that tested leases. There were three causes.

@@ -1,7 +1,7 @@
 # With few connections or open files a transfer stalled
 - Rows: C4
 - Scripts: router-resumed-send-never-ends, router-32-connections, send-in-turns-stalls, send-ignores-open-file-limit, router-stalls-receive
-- Tests: TestScenariosMeetTheirGoals (receive-small-router, resend-small-router)
+- Tests: TestScenariosMeetTheirGoals (receive-small-router, receive-fast-small-router, resend-small-router)
 - State: mended
 - Cost: a receive keeps at most 512 connections; a roll call that takes over 4 s to hand in hangs up on its holders
 
@@ -17,3 +17,17 @@ Models that tested transfers found these behind a router that carries 32 connect
 
 The scenario `resend-small-router` failed at first, since the model's lookup kept connections that the program now closes.
 It then refused a first fix for the receipts, which kept the longest round trip ever seen: queues raised that, and receipts of over 25 s counted.
+
+## A fast receive never looked
+
+`router-stalls-receive` later failed once in a full CI run, and passed its next ten. The script limits the receive to 40 Mbit/s, so some holder is nearly always sending. With no limit, 16 of 16 receives of 34 MB stood still until their `--timeout 12s`, also at e5ca74cd.
+
+A router counts as found only if an open connection was heard 4 s after the dials that hang. Once the open holders had given all that they had, nobody pinged them, so nothing was heard until they were closed as idle, after 30 s. The scheduler now pings one of them.
+
+| Among 80 relays, behind a router of 32 connections or, in some real runs, 26 | Before | After |
+|---|---|---|
+| Real processes, 34 MB | stopped by the timeout | 4.3 to 7.6 s in 54 receives; 10.6 and 15 s in two |
+| `batonlab seeded receive-fast-small-router --seeds 40` | 31 fail, and 8 take 34 to 74 s | all end within 19 s |
+
+The two slow ones stood still at the file list, as the run in CI did. Only that lot's few holders are dialled then, which is too few to tell a router from dead relays, so the search begins only when the receive tries to rebuild the lot. I left that: a lower threshold would narrow a receive to a few connections whenever most holders have died. No tester has tried this change.
+

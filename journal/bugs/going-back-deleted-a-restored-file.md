@@ -1,9 +1,9 @@
 # Going back deleted a file that the user had put back
 - Rows: none; found after the list at 9f0f77b
 - Scripts: going-back-deletes-a-restored-file, part-of-a-later-version-deletes-a-restored-file, part-of-this-version-deletes-a-restored-file, moved-folder-loses-a-restored-file
-- Tests: TestGoingBackKeepsACutFileOnlyIfTheFolderHasHadTheLaterVersion, TestAnUpdateRemovesTheCutFilesButNoneThatWasPutBack
-- State: mended, but for a version that was wholly undone, or finished from its plan after it had ended
-- Cost: a folder that can't be told from a later version may keep a cut file, which is named. Each whole receive syncs one more small file, and an update up to three
+- Tests: TestAnUpdateMovesEveryCutFileAndDeletesNone, TestAColleaguesUpdateKeepsAFileThatWasPutBack
+- State: mended
+- Cost: cut files take room until the user deletes them
 
 Found by a model that tested the fixes to updates. Version 2 cut a scene. Bob updated his folder from version 1 to 3, put the scene back, and went back to version 2. That deleted the scene.
 
@@ -22,3 +22,5 @@ Considered and rejected:
 The cost falls on a copy that gets a version which only cuts, after another folder has got it. That is now judged as in late-copy-keeps-a-cut-scene.
 
 By the code, two cases remain. A folder in which the user has undone all that a version brought counts as the one before. And an update that was killed, and finished from its plan after its delivery had ended, is not noted.
+
+These guesses are gone. An update now [keeps what it takes away](../keeping-old-files.md).

@@ -11,4 +11,4 @@ The send claimed the link first, and met the restriction only when it dialled a 
 
 The first form asked whether a direct dial had ever worked, and never refused: the third detour sets that time too. It also ran in `--dry-run`, which turned the wait into a warning about revocations. A dry run does not check the way to the relays, as for any other send.
 
-A send still takes the link if a gateway fits but the proxy refuses it, or if only the relays are blocked.
+A send still took the link if a gateway fitted but could not be reached. That is [mended](../last-wrong-answers.md#other-fixes). It takes the link if only the relays are blocked, as an unrestricted send does.

@@ -11,3 +11,7 @@ A model that tested the page found it. With a stopped row on a share that hung, 
 
 **Fix.** Those looks, and the ones for "Saved" marks, wait 2 s. A folder with a call that is overdue gets no new one.
 A request that is about that folder itself, such as browsing it or deleting its partial data, still waits for it.
+
+## A signal that never arrived
+
+`hung-share-stops-the-page` later failed by chance, in 8 of 88 runs side by side, also at e5ca74cd. The page had not heard of SIGTERM, and in the three cases that were looked at its first thread was the one that waited for the share. Linux gives a process's signal to that thread, and wakes no other. The first thread now only waits for the program's end. The script then passed 96 of 96 runs. No tester has tried this change.

@@ -1,7 +1,7 @@
 # An inherited pattern missed files that had moved inside the package
 - Rows: new
 - Scripts: inherited-pattern-that-still-matches-sends-moved-files, third-version-sends-moved-files, moved-folder-with-new-files-is-sent, refilled-path-hides-moved-files, second-pattern-hides-a-moved-folder, new-episode-is-refused-by-a-folders-name
-- Tests: TestAnInheritedPatternDoesNotMissFilesThatHaveMoved, TestANewFolderPassesOnlyIfItsOwnPatternReachesIt
+- Tests: TestAnInheritedPatternDoesNotMissFilesThatHaveMoved, TestInheritedPatternsSendNothingThatWasLeftOut
 - State: mended
 - Cost: the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of an excluded one makes the send ask for the patterns
 
@@ -14,3 +14,5 @@ My first fix refused a pattern that matched nothing, if its last name fitted a n
 My second noted the paths that were left out, and refused if one was gone and a new path had its name. A third model broke that in three ways: a version in between, new files in the moved folder, and a new folder in the old place.
 
 So the condition is gone. The send notes the names of what it leaves out, and of their folders, and later versions keep them. A new path with such a name is refused, unless it is a folder that the same last step still reaches. I first spared any folder in which anything matched, and a fourth model hid one behind a second pattern. [A later fix](renamed-excluded-folder-was-sent.md) covers new names. A file that is taken out of an excluded folder is sent, since such a folder is never listed.
+
+The list of names was later removed, and its cost with it. [One rule for new paths](../inherited-patterns.md) took its place.

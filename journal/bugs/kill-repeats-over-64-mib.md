@@ -12,4 +12,4 @@ A log of both in nine runs at a load of 200 to 350 showed the window at its floo
 Those runs passed, with 24 to 49 MB, since a kill seldom meets a window that has all arrived.
 
 **Fix.** The floor is now the 40 MiB that a near upload also gets by with. That leaves three times the most waste that was seen.
-It is a margin and no proof: late ranges may take 3.75% of a transfer, and the window follows the round trip, as [the manual](../../docs/data-path.md) says.
+It is a margin and no proof: late ranges may take 3.75% of a transfer, and the window follows the round trip, as [the manual](../../docs/design/data-path.md) says.

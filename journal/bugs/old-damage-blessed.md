@@ -2,7 +2,7 @@
 - Rows: K7 (damage before an upgrade)
 - Scripts: old-damage-blessed
 - Tests: TestRowsThatRepeatSignedOnesAreRebuiltAfterAnEarlierVersion
-- State: partly: no fix is possible for a node's own notes, which the script flips
+- State: a limit: no fix is possible for a node's own notes. The script checks that later damage is found
 - Cost: one more pass over the store, in the background, at an upgrade from before da7122e
 
 Listed by a model that read the journal, and then repeated on the real programs. A bit was flipped in the store of one of five nodes of commit 2609d00, which kept no checksums.

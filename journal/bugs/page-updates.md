@@ -22,3 +22,7 @@ A model that tested these fixes found two gaps in the offer. It took the first f
 The offer now looks for the package's name, whole copies first and then parts. The dialog also refuses a folder that no version went to, if it has none of the names at the package's top. A moved copy in which every such name has changed is refused too; the row's **Update that copy** still takes it.
 
 That fix first took every folder that a receive had tried for one with a part. The next tester got it to offer a folder that had refused the package (page-offers-a-folder-that-refused-the-earlier-version). A finished part now has its own note.
+
+A later try found that **Replace them** covered more than the row had named, and that an old row took a folder back a version. [Consent](../consent.md) has the rule that replaced both.
+
+The finished row also said "Since the earlier version" of what had happened in the folder: a frame that the user had moved away counted as added. Comparing only the two versions was considered, but a script that takes in the changed files needs the folder's changes. So the lists stay, and say which of the two they are.

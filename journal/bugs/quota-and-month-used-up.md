@@ -1,8 +1,8 @@
 # A cheat stored several times its quota, and one recipient used up a relay's month
 - Rows: B11
-- Scripts: one-recipient-spends-a-relays-month, honest-upload-is-refused-as-overdrawn, changed-program-outgrows-its-quota (open)
-- Tests: TestOneRecipientCannotSpendARelaysMonth, TestEveryUserGetsEachDeliveryTwiceAndATenthOfTheMonthMore, TestACrowdDoesNotMakeARelayForgetARepeater, TestCopiesFarBeyondAQuotaHoldUpNoUploadThatIsAdmitted, TestEveryPlacementOutlastsARestart. What is left: TestAnInviteIsHeldToItsQuotaOverManyOffers
-- State: partly: the month is mended. A changed program can still store several times its quota on relays that have room
+- Scripts: one-recipient-spends-a-relays-month, honest-upload-is-refused-as-overdrawn
+- Tests: TestOneRecipientCannotSpendARelaysMonth, TestEveryUserGetsEachDeliveryTwiceAndATenthOfTheMonthMore, TestACrowdDoesNotMakeARelayForgetARepeater, TestCopiesFarBeyondAQuotaHoldUpNoUploadThatIsAdmitted, TestEveryPlacementOutlastsARestart. The limit: TestCopiesBeyondAQuotaGoWhenRoomIsShort, TestAnInviteIsHeldToItsQuotaOverManyOffers
+- State: the month is mended, and the rest is a stated limit. A changed program can still store several times its quota on relays that have room
 - Cost: a user who has fetched a delivery many times is refused by a relay with a monthly limit, even by its last holder. One more file on such a relay
 
 Listed by a model that read the journal. [Charging for copies](../cheating-senders.md) and [the earlier attempt](a-few-use-it-up.md) have the background.
@@ -33,3 +33,5 @@ So the charge holds up only new offers again, and the relays' own shares bound a
 We feared that a cheat could also keep full relays from dropping its copies, by putting every holder over its share. That was a wrong guess where all are full, since the share then grows: ten full relays that each held every lot went back to three copies. We did not try a network that is only partly full.
 
 **A restart ended the charge.** A cheat that names one lot in each placement is charged only for the placements that relays can show. A relay kept all but one of them in memory. They are now on its disk. Earlier releases delete that file, and lose nothing else.
+
+**The limit.** A quota limits what the network promises to keep. A Go test has replaced the script: a cheat floods six relays, their room shrinks, and only the promised copies stay, with an honest delivery still `safe`.

@@ -1,9 +1,9 @@
 # Removing a deputy brought her failed edit to life
 - Rows: A5
 - Scripts: removal-revives-an-overridden-edit, removal-revives-a-failed-cancel
-- Tests: TestARemovalRevivesNoFailedEdit, TestACancelWithOneVoteEndsWithTheRemoval, TestARemovalNeitherFinishesNorHidesACancelThatMayHaveItsVotes, TestOverrulingATermKeepsTheDateOfExpiry, TestARemovalNeverMakesHerAdditionTheSendersOwn
+- Tests: TestARemovalRevivesNoFailedEdit, TestACancelWithOneVoteEndsWithTheRemoval, TestARemovalNeitherFinishesNorHidesACancelThatMayHaveItsVotes, TestThePresentTermsKeepTheDateOfExpiry, TestARemovalNeverMakesHerAdditionTheSendersOwn
 - State: mended
-- Cost: `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. An overruled expiry is restated as the time that is left
+- Cost: `deputy remove` fails while an edit of hers may have its votes, until the sender has decided or that delivery ends
 
 A model that tested the record found it by reading, and aimed at it with a proxy. A deputy's `add` reached one node. While that node restarted, the sender's `revoke` exited 0. A later `deputy remove` gave the revoked person the files. With `expire` or `cancel`, undelivered data was deleted.
 
@@ -20,3 +20,5 @@ What failed on the way, all of it on paper:
 - A node can't forget the lone cancel, since she could use that vote if she is named again.
 
 One limit is known from reading. A node that loses its disk adopts only votes younger than 72 hours. After that, it, a liar and a node that never voted are three denials of an edit whose votes a hostile deputy has kept.
+
+[A removal now writes nothing in the sender's name](../removal-writes-nothing.md). It names such an edit, and the sender decides.

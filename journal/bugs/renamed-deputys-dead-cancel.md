@@ -1,9 +1,9 @@
 # A deputy's dead cancel returns when she is named again
 - Rows: new
 - Scripts: renamed-deputys-dead-cancel-returns
-- Tests: TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain, TestACancelWithOneVoteEndsWithTheRemoval, TestACancelThatTheRemovalMissedDiesBeforeSheIsNamedAgain, TestAVoteThatSheCanUseAgainIsNotForgotten, TestADeputyIsNamedAgainOnAReleasesRecordNodes
-- State: partly: open if the only node with her vote is down both during the removal and when she is named again
-- Cost: `deputy remove` asks every node once more about each live delivery, and waits up to 2 s for a silent one. Named again, she can't cancel that one delivery. Each dead cancel takes one of the member's 200 places, up to half of them. Naming her again asks and waits likewise. One optional field on the wire
+- Tests: TestAStoppedCancelStaysDeadWhenSheIsNamedAgain, TestACancelWithOneVoteEndsWithTheRemoval, TestACancelThatTheRemovalMissedIsDeadWhenSheIsNamedAgain, TestSheIsNotNamedAgainWhileHerCancelMayHaveItsVotes, TestTheMarkOfADeadCancelIsStillRead, TestADeputyIsNamedAgainOnAReleasesRecordNodes
+- State: mended
+- Cost: named again, she can't cancel the deliveries that she managed before
 
 A model that tested the fix in removal-revives-a-failed-edit.md found it, and that fix caused it. Before, `deputy remove` finished the cancel, which was worse.
 
@@ -19,3 +19,5 @@ So the statement itself dies: no node votes for it again, and none heeds it. A l
 - Refusing `deputy add` while a node is down breaks the promise that one fault costs only time.
 - Ending her cancel of every live delivery unseen uses up the member's places, and takes a right from her that she has just been given.
 - The node could drop its vote when it returns. But a deputation does not show whether the removal before it was settled, so that vote may be part of a quorum's.
+
+The mark is no longer written. [A deputy who was removed can never cancel a delivery that she managed before](../removal-writes-nothing.md), which every node can tell by itself.

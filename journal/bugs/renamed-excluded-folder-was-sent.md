@@ -12,3 +12,5 @@ The send now notes each excluded entry's number and birth time, and later versio
 A copy has another number, and some shares keep no birth time. So each excluded folder must also still be excluded, at its path or by its number. If one is not, any new folder makes the send ask. A folder's modification time was considered instead, but folders that were made together share it.
 
 Nothing shows a copy beside the original, or a file taken out of an excluded folder, which is never listed. Without birth times, nothing shows a renamed file either, or a renamed folder whose old name is in use again.
+
+The guess about a folder that is gone was later removed, and its cost with it. [One rule for new paths](../inherited-patterns.md) took its place.

@@ -1,9 +1,9 @@
 # What a deputy's removal restated passed for a new decision
 - Rows: new; caused by a fix
-- Scripts: removal-makes-a-deputys-pick-the-senders, removal-pardons-a-revoked-person, removal-keeps-a-longer-term-from-a-correction, removal-bars-whom-the-sender-let-back, removal-keeps-a-member-out-of-her-team, overruled-late-add-bars-the-newcomer, removal-restarts-the-keep-period, removal-logs-an-expire-that-nobody-ran, old-program-takes-a-restatement-for-a-revoke. Open: recipient-sees-an-expire-that-nobody-ran
-- Tests: TestARemovalDecidesNothingAnew, TestARemovalRestartsNoKeepPeriod, TestARestatedTermShowsOnlyIfItUndoesSomething, TestAnOverruledNewcomerChangesNoBarUntilRevoked, TestAnOverruledNamingBarsNobody, TestAReleaseAcceptsTheMarksOfRestatementsAndWholeTeams
-- State: partly: mended, but a recipient still sees a restated term as a change
-- Cost: each restatement takes one to three more of a delivery's 4,000 revocations
+- Scripts: none
+- Tests: TestSearchOfRemovals, TestARemovalNamesHerBegunEditsAndWritesNone. For the stored marks: TestARestatementDecidesNothingAnew, TestARestatementRestartsNoKeepPeriod, TestARestatedTermShowsOnlyIfItUndoesSomething, TestAnOverruledNewcomerChangesNoBarUntilRevoked, TestAnOverruledNamingBarsNobody
+- State: mended
+- Cost: one more command after a deputy's edit has failed halfway
 
 A model that tested the record found it. A deputy's edit got three votes and failed, and she was removed later. The next version then went to her pick, or to a revoked person, or left out someone whom the sender had let back. A correction kept an hour in place of thirty days. A member stayed out of her team as "revoked alone".
 
@@ -25,3 +25,5 @@ Four smaller wrong answers were mended later:
 - **9f0f77b called a member revoked alone.** One person's restated revocation now comes with an id that is nobody's key.
 
 A slice has no marks, so a recipient still sees a restated term as the sender's change. Readers of 9f0f77b refuse a slice with more statements (`checkSlice`).
+
+[A removal now writes nothing in the sender's name](../removal-writes-nothing.md), so the rest of this page describes only what f6dab36 wrote. A recipient still sees a term that it restated as a change.

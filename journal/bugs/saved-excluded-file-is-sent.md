@@ -1,9 +1,9 @@
 # A correction sends an excluded file that was saved and renamed
 - Rows: B3 of the list at 9f0f77b
 - Scripts: saved-and-renamed-excluded-file-is-sent
-- Tests: none; the script is an expected failure
-- State: open
-- Cost: none
+- Tests: TestInheritedPatternsSendNothingThatWasLeftOut, TestAProgramLearnsTheNewPathsAndThePatterns
+- State: mended
+- Cost: a correction that has a new path must give its patterns once more
 
 Found by a model that tested [the fix for renamed folders](renamed-excluded-folder-was-sent.md). Version 1 left out `fees.csv`. The sender edited it, renamed it to `fees-final.csv`, and the correction sent it. Most programs save by writing a new file, so its number and birth time were new, as a copy's are.
 
@@ -18,3 +18,5 @@ Some exact copies could be shown, and are not:
 | Its original has been deleted | every send would have to read all excluded files, which are often the largest |
 | Its original has been saved since, or it replaces a sent file | build output and a restored backup look the same |
 | It comes from an excluded folder | a send promises to read no file in one |
+
+So the rule now refuses both: [inherited patterns vouch for no new path](../inherited-patterns.md). That also covers a duplicate of an excluded folder.

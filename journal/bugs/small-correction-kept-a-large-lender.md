@@ -1,8 +1,8 @@
 # A small correction kept all of a cancelled version on the relays
 - Rows: B13 of the list at 9f0f77b
-- Scripts: cancel-keeps-what-a-correction-cut, cancel-keeps-the-cut-part-of-a-lender (open), correction-of-an-eighth-uploads-everything
-- Tests: TestAVersionThatIsMostlyCutIsDeletedAtItsCancel
-- State: partly: a correction that needs half of its lender or more still keeps all of it
+- Scripts: cancel-keeps-what-a-correction-cut, correction-of-an-eighth-uploads-everything
+- Tests: TestAVersionThatIsMostlyCutIsDeletedAtItsCancel, TestACancelledLenderStaysUntilItsBorrowerEnds
+- State: the rest is a stated limit: a correction that needs half of its lender or more still keeps all of it
 - Cost: a correction that cuts or changes more than half of its base is uploaded whole
 
 Found by a model that read the manual's caveats. A sender cut a secret of 200 MB from a film of 2 MB, and cancelled the first version. All of it stayed on the relays and in her quota.
@@ -28,3 +28,5 @@ It had moved the bound, and not removed the cause. We weighed these ways to remo
 | Have holders erase the cut pieces | A row's parity gives back up to six of its pieces. The parity would have to be made anew, which changes sealed roots, audits and repair on relays that upgrade late |
 
 So with these formats a small cut can be cheap, or be deleted at the cancel, but not both. A sender chooses the second by cancelling first.
+
+That is now a stated limit. `cancel` says that the data stays, and how to delete it at once. A Go test follows that advice, in place of the script that expected the cut part to go.

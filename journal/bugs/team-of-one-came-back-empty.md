@@ -1,7 +1,7 @@
 # A team of one came back without its member
 - Rows: new
-- Scripts: team-of-one-comes-back-without-its-member. Open: old-team-of-one-comes-back-without-its-member
-- Tests: TestWhoComesBackAfterARevocation, TestAReleaseAcceptsTheMarksOfRestatementsAndWholeTeams
+- Scripts: team-of-one-comes-back-without-its-member, old-team-of-one-comes-back-without-its-member
+- Tests: TestWhoComesBackAfterARevocation, TestAReleaseAcceptsARemovalsDecisionsAndWholeTeams
 - State: mended
 - Cost: one more statement in the revocation of a team of one
 

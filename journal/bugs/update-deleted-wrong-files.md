@@ -1,9 +1,9 @@
 # An update deleted a file of the new version, or one that was put back
 - Rows: A10 of the list at 9f0f77b
 - Scripts: update-deletes-a-file-of-the-new-version, update-deletes-a-restored-file-unsaid, copy-keeps-a-cut-scene, used-copy-keeps-a-cut-scene, second-folder-keeps-a-cut-scene, killed-update-of-a-second-folder-keeps-a-cut-scene, undeletable-cut-file-stays-for-good, cut-file-stays-for-good-after-check, update-deletes-a-parts-file-unsaid
-- Tests: TestACutFileStaysOnlyIfTheUserMayHavePutItBack, TestANameThatOpensButIsNotListedIsFoundByItsFile, TestAFolderCanGoBackAVersionAndForwardAgain, TestACutFileGoesIfItHasNeverLeft, TestACutFileGoesThoughItsFolderHasBeenUsed, TestASurveysRoundingDoesNotSetARightClockBack
-- State: mended, but for a copy that can't be told from a folder with a restored file
-- Cost: if a version only cuts files, a copy that missed it keeps and names them unless its change times show that they never left
+- Tests: TestAnUpdateDeletesOnlyTheSendersBytesThatItReplaces, TestANameThatOpensButIsNotListedIsFoundByItsFile, TestAFolderCanGoBackAVersionAndForwardAgain
+- State: mended
+- Cost: cut files take room until the user deletes them
 
 Found by a model that tested updates. On a Shift-JIS share two wave dashes are one name, so the respelled file looked cut, and was deleted after the last check. And a scene that the user had put back was deleted by each later update, which said "0 removed".
 
@@ -24,3 +24,5 @@ Adding a file to the cut file's subfolder also spoiled the proof. We considered 
 baton's own work, such as a part, can change both. So a receive notes in the home which cut files have never left, before it changes anything. It names them by number and birth time, which no later copy shares. The note counts until the folder's next whole update.
 
 copy-keeps-a-cut-scene failed in about half of its runs. The sender dated its certificate by the roster's time, which has whole seconds, so the handoff seemed to precede the copy. It now uses its own clock if that agrees within the rounding.
+
+The guesses at what was put back are gone. An update now [keeps what it takes away](../keeping-old-files.md).

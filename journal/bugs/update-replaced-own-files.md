@@ -1,9 +1,9 @@
 # An update replaced the user's own files
 - Rows: A1 of the list at 9f0f77b
 - Scripts: the eight that end in `replaces-own-file`, update-overwrites-another-senders-folder, edit-during-an-update-is-destroyed, rerun-deletes-an-edited-cut-file, untouched-old-part-is-refused, revoked-old-folder-is-refused, single-file-is-listed-as-a-dot, refusal-advises-a-check-that-cannot-work, old-part-of-a-cancelled-version-is-refused, old-part-of-a-correction-is-refused
-- Tests: TestAnUpdateDestroysNoBytesOfTheUsersUnlessTheyAreNamed, TestAnUpdateJudgesAFolderByItsFiles, TestEitherKindOfNoteLetsAnUntouchedFolderUpdate, TestReleasedVersionsGoOn, TestAFolderWithoutSumsUpdatesAfterARevocationFromItsVersion, TestAPartOfACorrectionThatHasOnlyMarksIsProvedWithTheRelaysHelp
-- State: mended; a part that 9f0f77b took needs `--replace` if the relays no longer give its version
-- Cost: each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first
+- Tests: TestAnUpdateDeletesOnlyTheSendersBytesThatItReplaces, TestAnUpdateJudgesAFolderByItsFiles, TestAPartWithoutSumsUpdatesAndItsEditsAreKept, TestAPartOfACorrectionWithoutSumsUpdates, TestReleasedVersionsGoOn
+- State: mended
+- Cost: every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. An edited or damaged file needs `--replace`, and another home needs `check` first
 
 Found by a model that tested updates. `--overwrite` replaced a grade of the user's, or all of another sender's folder, and signed. It took only a renamed or copied folder, a part taken first, a second drive, another home, a read error in the home, or 33 missed versions.
 
@@ -27,3 +27,5 @@ A second model then tested the fix, and found these:
 A user who is revoked from the earlier version gets no key, and the marks are keyed, so even a whole, untouched folder was refused. We had thought that no proof was left. But 9f0f77b also kept the lock for proofs with files, which comes from the plain bytes of the whole package. If the folder gives that lock, every file is proved. Its hints for single lots are too short to prove the rest of an edited folder.
 
 A file of the right size is known to be in the way only after the download, so a second refusal can follow the first. The download is kept.
+
+Checksums are no longer derived. Without one, an update [keeps what it takes away](../keeping-old-files.md).

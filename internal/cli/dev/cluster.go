@@ -26,6 +26,9 @@ type Cluster struct {
 	Network string          `json:"network"` // the path of the public file
 	Nodes   []Node          `json:"nodes"`
 	Users   map[string]User `json:"users"`
+	// Page is the address of the page on which browsers receive. PageServer serves it, and is their gateway.
+	Page       string `json:"page,omitempty"`
+	PageServer *Node  `json:"page_server,omitempty"`
 }
 
 // A Node is a relay, a record node or a gateway.

@@ -25,7 +25,7 @@ func Command() *cobra.Command {
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return os.Setenv("NO_PROXY", "*") }
 	dir := cmd.PersistentFlags().String("dir", "", "the cluster's `folder`")
 	_ = cmd.MarkPersistentFlagRequired("dir")
-	cmd.AddCommand(upCommand(dir), addCommand(dir), replaceCommand(dir), downCommand(dir))
+	cmd.AddCommand(upCommand(dir), addCommand(dir), replaceCommand(dir), downCommand(dir), pageCommand(dir))
 	return cmd
 }
 
@@ -41,6 +41,7 @@ func upCommand(dir *string) *cobra.Command {
 			if options.Dir = *dir; options.Relays == 0 {
 				options.Relays = NoRelays
 			}
+			options.Page = os.Getenv(NoPageVariable) == "" && runnerOf(cmd.Context()) == nil
 			c, err := Up(cmd.Context(), options)
 			if err != nil {
 				return err
@@ -55,6 +56,7 @@ func upCommand(dir *string) *cobra.Command {
 	flags.IntVar(&options.Records, "records", defaultRecords, "how many record nodes")
 	flags.StringSliceVar(&options.Users, "users", defaultUsers, "the users' `names`")
 	flags.Var((*units.Size)(&options.Capacity), "capacity", "the space that each relay offers")
+	flags.IntVar(&options.Format, "format", 0, "begin with deliveries of format `N`, to try an upgrade (default: the newest)")
 	flags.IntVar(&options.TimeScale, "time-scale", 1, "divide every protocol timer by `N`")
 	return cmd
 }
@@ -115,6 +117,9 @@ func report(cmd *cobra.Command, c *Cluster) error {
 		len(c.WithRole(nodedir.Relay)), output.NewPath(filepath.Join(filepath.Dir(c.Network), clusterFile)).Shown())}
 	for _, name := range slices.Sorted(maps.Keys(c.Users)) {
 		lines = append(lines, fmt.Sprintf("To be %s: export BATON_HOME=%s", name, output.NewPath(c.Users[name].Home).Shown()))
+	}
+	if c.Page != "" {
+		lines = append(lines, "Links that are sent with --browser open at "+c.Page)
 	}
 	return output.For(cmd).Result("cluster", c, strings.Join(lines, "\n"))
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/role/authority"
@@ -39,7 +40,7 @@ func create(ctx context.Context, options Options, ports *portPool) (*Cluster, er
 	c := &Cluster{Network: filepath.Join(options.Dir, authority.NetworkFile), Users: map[string]User{}}
 	described := &network.Network{
 		Name: "dev", Faulty: network.DefaultFaulty(options.Records), Private: true,
-		TimeScale: options.TimeScale, Timers: network.DefaultTimers(options.TimeScale),
+		TimeScale: options.TimeScale, Timers: network.DefaultTimers(options.TimeScale), Format: delivery.Format(options.Format),
 	}
 	var keys []*identity.Key
 	for i := range options.Records {
@@ -54,6 +55,11 @@ func create(ctx context.Context, options Options, ports *portPool) (*Cluster, er
 	gateways, err := createGateways(ctx, options, operator, ports)
 	if err != nil {
 		return nil, err
+	}
+	if options.Page {
+		if err := c.createPage(options, operator, ports); err != nil {
+			return nil, err
+		}
 	}
 	var group errgroup.Group
 	for i, node := range c.Nodes {

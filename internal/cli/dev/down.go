@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -23,10 +24,16 @@ func Down(ctx context.Context, dir string) (int, error) {
 		return 0, err
 	}
 	killed, err := stop(ctx, func() []int { return append(lockHolders(dir), runningCommands(dir)...) })
+	err = cmp.Or(err, stopPage(ctx, dir))
 	if _, missing := os.Stat(filepath.Join(dir, clusterFile)); err == nil && missing != nil && killed == 0 {
 		return 0, fault.Local.Errorf("%s holds no cluster: %w", dir, missing)
 	}
 	return killed, err
+}
+
+func stopPage(ctx context.Context, dir string) error {
+	_, err := stop(ctx, func() []int { return append(holderOf(filepath.Join(dir, pageName)), runningPages(dir)...) })
+	return err
 }
 
 // stop kills the processes that find returns, until it returns none.

@@ -34,9 +34,9 @@ const (
 	logTailBytes = 1000
 )
 
-// launch starts nodes, which are part of c.Nodes, waits until they are ready,
+// launch starts nodes, which are part of c.Nodes, and page unless that is nil. It waits until they are ready,
 // and calls finish. If any of that fails, it kills them.
-func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, finish func(context.Context, *authority.Authority) error) (err error) {
+func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, page *Node, finish func(context.Context, *authority.Authority) error) (err error) {
 	operator, err := authority.Open(dir)
 	if err != nil {
 		return err
@@ -58,11 +58,18 @@ func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, finish f
 			}
 			continue
 		}
-		process, err := start(nodes[i], cancel)
+		process, err := start(nodes[i], nodes[i].Dir, cancel)
 		if err != nil {
 			return err
 		}
 		started, nodes[i].PID = append(started, process), process.Pid
+	}
+	if page != nil {
+		process, err := start(*page, "", cancel) // the working folder may be in the source, from which the page is built
+		if err != nil {
+			return err
+		}
+		started, page.PID, nodes = append(started, process), process.Pid, append(slices.Clip(nodes), *page)
 	}
 	if err := c.save(dir); err != nil {
 		return err
@@ -77,7 +84,7 @@ func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, finish f
 }
 
 // start runs a node in a session of its own, with none of the caller's files.
-func start(node Node, exited func(error)) (*os.Process, error) {
+func start(node Node, workDir string, exited func(error)) (*os.Process, error) {
 	logPath := filepath.Join(node.Dir, LogFile)
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -85,7 +92,7 @@ func start(node Node, exited func(error)) (*os.Process, error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(node.Command[0], node.Command[1:]...) //nolint:noctx // the node outlives the call
-	cmd.Stdout, cmd.Stderr, cmd.Dir, cmd.SysProcAttr = log, log, node.Dir, detached()
+	cmd.Stdout, cmd.Stderr, cmd.Dir, cmd.SysProcAttr = log, log, workDir, detached()
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", node.Name, err)
 	}

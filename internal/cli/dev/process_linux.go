@@ -10,7 +10,20 @@ import (
 
 // runningCommands finds the nodes in dir by their command lines. That also finds a node that has not taken its lock
 // yet, or whose folder was deleted while it ran.
-func runningCommands(dir string) (pids []int) {
+func runningCommands(dir string) []int {
+	return running(func(args []string) bool {
+		parent, name := filepath.Split(args[4])
+		return args[2] == "run" && filepath.Clean(parent) == dir && isNodeName(name) && strings.HasPrefix(name, args[1]+"-")
+	})
+}
+
+// runningPages is the same for the page's server.
+func runningPages(dir string) []int {
+	return running(func(args []string) bool { return args[2] == pageName && args[4] == filepath.Join(dir, pageName) })
+}
+
+// running returns the processes whose fourth word is --dir, and whose words match.
+func running(matches func(args []string) bool) (pids []int) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
@@ -18,11 +31,7 @@ func runningCommands(dir string) (pids []int) {
 			continue
 		}
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
-		args := strings.Split(string(line), "\x00")
-		if len(args) < 5 || args[2] != "run" || args[3] != "--dir" {
-			continue
-		}
-		if parent, name := filepath.Split(args[4]); filepath.Clean(parent) == dir && isNodeName(name) && strings.HasPrefix(name, args[1]+"-") {
+		if args := strings.Split(string(line), "\x00"); len(args) >= 5 && args[3] == "--dir" && matches(args) {
 			pids = append(pids, pid)
 		}
 	}

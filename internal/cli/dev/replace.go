@@ -110,7 +110,7 @@ func (r *replacement) change(ctx context.Context) error {
 	} else {
 		first := r.fresh
 		first.Command = append(slices.Clone(first.Command), "--network", filepath.Join(r.Dir, authority.DraftFile))
-		process, err := start(first, cancel)
+		process, err := start(first, first.Dir, cancel)
 		if err != nil {
 			return err
 		}

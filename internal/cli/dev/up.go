@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/home"
@@ -42,6 +43,8 @@ type Options struct {
 	Users        []string
 	Capacity     int64 // of each relay, in bytes
 	TimeScale    int
+	Format       int
+	Page         bool // also serve the page on which browsers receive
 }
 
 // NoRelays asks for a cluster of record nodes alone.
@@ -86,6 +89,9 @@ func (o Options) check() error {
 	if o.OutboundOnly < 0 || o.OutboundOnly > o.Relays {
 		return fault.Usage.Errorf("--outbound-only must be 0 to %d, the number of relays", o.Relays)
 	}
+	if format := delivery.Format(o.Format); format != 0 && (format < delivery.Format2 || format > delivery.NewestFormat) {
+		return fault.Usage.Errorf("the format must be 2 to %d", delivery.NewestFormat)
+	}
 	if o.Relays > maxRelays || o.Records < 1 || o.Records > network.MaxRecords || o.TimeScale < 1 || o.TimeScale > network.MaxTimeScale {
 		return fault.Usage.Errorf("a cluster has at most %d relays, 1 to %d record nodes and a time scale of 1 to %d",
 			maxRelays, network.MaxRecords, network.MaxTimeScale)
@@ -115,23 +121,33 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	c, err := Load(options.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		var ports *portPool
-		if ports, err = reserve(ctx, options.Records+options.Relays+len(options.Gateways), nil); err != nil {
+		if ports, err = reserve(ctx, options.ports(), nil); err != nil {
 			return nil, err
 		}
 		defer ports.giveBack()
 		c, err = create(ctx, options, ports)
 	} else if err == nil {
-		err = c.checkStopped(options.Dir)
-		for _, node := range c.Nodes { // the program that made the cluster may be older, or gone
+		if err = c.checkStopped(options.Dir); err == nil { // the nodes may have been stopped one by one
+			err = stopPage(ctx, options.Dir)
+		}
+		for _, node := range c.processes() { // the program that made the cluster may be older, or gone
 			node.Command[0] = options.Binary
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c, c.launch(ctx, options.Dir, c.Nodes, func(ctx context.Context, operator *authority.Authority) error {
+	return c, c.launch(ctx, options.Dir, c.Nodes, c.PageServer, func(ctx context.Context, operator *authority.Authority) error {
 		return c.joinUsers(ctx, operator, options.Users)
 	})
+}
+
+func (o Options) ports() int {
+	count := o.Records + o.Relays + len(o.Gateways)
+	if o.Page {
+		count += pagePorts
+	}
+	return count
 }
 
 func (c *Cluster) checkStopped(dir string) error {
@@ -169,7 +185,7 @@ func Add(ctx context.Context, dir string, relays, outboundOnly int) (*Cluster, e
 	if err := c.createRelays(options, operator, ports); err != nil {
 		return nil, err
 	}
-	return c, c.launch(ctx, dir, c.Nodes[before:], func(context.Context, *authority.Authority) error { return nil })
+	return c, c.launch(ctx, dir, c.Nodes[before:], nil, func(context.Context, *authority.Authority) error { return nil })
 }
 
 // loadForAdding takes the capacity from the first relay whose folder is still there.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
+	"baton/internal/core/delivery"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -25,7 +26,7 @@ import (
 // A change is what `baton network change` is asked for.
 type change struct {
 	add, remove     []string
-	faulty          int
+	faulty, format  int
 	newKey, instead bool
 	spareDir, known string
 	inviters        inviterChange
@@ -33,7 +34,7 @@ type change struct {
 
 func changeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "change --dir DIR [--remove NODE] [--add CARD] [--new-key] [--new-spare DIR]", Short: "Sign a draft that changes the record nodes, the root key or the invite keys", Args: cobra.NoArgs,
+		Use: "change --dir DIR [--remove NODE] [--add CARD] [--new-key] [--new-spare DIR] [--format N]", Short: "Sign a draft that changes the record nodes, the keys or the format", Args: cobra.NoArgs,
 		Long: `Sign a draft of the network's next epoch, and write it to DIR/next.json. It takes
 effect once enough record nodes' operators have run ` + "`baton record approve`" + ` on that
 file, and the nodes that it adds are running. Members follow by themselves.`,
@@ -44,13 +45,14 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 	flags.StringArrayVar(&c.remove, "remove", nil, "take out the record `node` with this id, start of an id, or address")
 	flags.StringArrayVar(&c.add, "add", nil, "bring in the record node with this `card`, or give one a new address")
 	flags.IntVar(&c.faulty, "faulty", -1, "how many record nodes may lie (default: as before, or the most that a new number can bear)")
+	flags.IntVar(&c.format, "format", 0, "make new deliveries in format `N`, which only upgraded relays can hold; `baton network status` shows their room")
 	flags.BoolVar(&c.newKey, "new-key", false, "replace the root key by a new one, which is kept in the folder")
 	flags.StringVar(&c.spareDir, "new-spare", "", "make a spare root key in this `folder`, in place of any earlier one")
 	flags.BoolVar(&c.instead, "instead", false, "sign this in place of a draft that has not taken effect")
 	flags.StringVar(&c.known, "network", "", "on a machine that is offline: the network's current public `file`")
 	flags.Lookup("faulty").DefValue = "0" // the help does not print a default of 0
 	c.inviters.addFlags(flags)
-	cmd.MarkFlagsOneRequired("add-inviter", "remove-inviter", "remove", "add", "faulty", "new-key", "new-spare")
+	cmd.MarkFlagsOneRequired("add-inviter", "remove-inviter", "remove", "add", "faulty", "format", "new-key", "new-spare")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operator, err := authority.Open(*dir)
 		if err == nil && c.known != "" {
@@ -69,11 +71,17 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 		file := filepath.Join(operator.Dir, authority.DraftFile)
 		next := fmt.Sprintf("Give %s to the record nodes' operators.\nEach new node:     baton record run --dir DIR --network %[2]s\nEach present node: baton record approve --dir DIR %[2]s",
 			output.NewPath(file).Shown(), authority.DraftFile)
+		if c.format != 0 {
+			next += "\n" + formatOutlook(cmd.Context(), operator)
+		}
 		if c.newKey {
 			next += "\nThe folder has a new key: back it up again."
 		}
-		if c.newKey && len(operator.Network.Gateways()) > 0 {
+		if c.newKey && len(operator.Network.Gateways())+len(operator.Network.WebGateways()) > 0 {
 			next += "\nOnce the change is in effect, run `baton network gateways` to sign their list with the new key."
+		}
+		if page := operator.Network.Page(); c.newKey && page != "" {
+			next += "\nThe network then has no page until you run `baton network page --address " + page + "`."
 		}
 		return reportDraft(cmd, operator.Network, draft, file, next)
 	}
@@ -92,6 +100,11 @@ func (c change) sign(ctx context.Context, operator *authority.Authority) (none s
 	draft := n.Draft()
 	if draft.Records, err = c.records(n); err != nil {
 		return none, err
+	}
+	if draft.Format = delivery.Format(c.format); c.format != 0 {
+		if err := checkNewFormat(ctx, operator, draft); err != nil {
+			return none, err
+		}
 	}
 	if draft.Inviters, err = c.inviters.apply(draft.Inviters, operator.Now()); err != nil {
 		return none, err
@@ -183,6 +196,10 @@ func changesOf(n *network.Network, draft network.Epoch) (changes []string) {
 	if size := draft.Size(); size != n.Size() {
 		changes = append(changes, fmt.Sprintf("needs %d of %d record nodes, of which %d may lie", size.Quorum(), size.Nodes, size.Faulty))
 	}
+	if draft.Format != 0 {
+		changes = append(changes, fmt.Sprintf("makes new deliveries in format %d, for good. A relay with an older baton gets none of them", draft.Format),
+			"stops `send`, `inbox` and `watch` for a user with an older baton, from when such a delivery names her until she upgrades")
+	}
 	if draft.Root != n.Root() {
 		changes = append(changes, "has the new root key "+draft.Root.String())
 	}
@@ -213,6 +230,9 @@ on an old disk, it can lose a receipt or an edit, or delete promised data.`,
 			}
 			after, draft, err := draftFor(node, args[0])
 			if err != nil {
+				return err
+			}
+			if err := checkRunningProgram(cmd.Context(), node, after, *draft); err != nil {
 				return err
 			}
 			if err := node.SetRescue(draft.Hash(), rescue); err != nil {
@@ -257,8 +277,8 @@ func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Messag
 		return nil, nil, err
 	case draft == nil:
 		return nil, nil, fault.WithHint(fault.Usage.Errorf("%s has no draft", file), "`baton network change` writes one to "+authority.DraftFile)
-	case signed.CheckKnown(*draft) != nil: // its operator could not be shown all that it changes
-		return nil, nil, signed.CheckKnown(*draft)
+	case network.CheckKnownEpoch(*draft) != nil: // its operator could not be shown all that it changes
+		return nil, nil, network.CheckKnownEpoch(*draft)
 	case now.Epoch > after.Epoch:
 		if next, _ := now.At(after.Epoch + 1); next.Hash() != draft.Hash() {
 			return nil, nil, fault.Usage.Errorf("the draft is out of date: the network is in epoch %d", now.Epoch)

@@ -156,7 +156,9 @@ func checkGatewayReached(ctx context.Context, node *nodedir.Node, survey follow.
 	const check = "reachability"
 	gateways := node.Network.Gateways()
 	at := slices.IndexFunc(gateways, func(g network.Gateway) bool { return g.ID == node.Key.ID() })
-	if at < 0 {
+	if at < 0 && node.Network.IsGateway(node.Key.ID()) {
+		return finding{check, passed, "it takes only browsers, and the check of the gateways calls it as they do", ""}
+	} else if at < 0 {
 		return finding{check, problem, "the network does not list this gateway", "give its card to the network's operator, for `baton network gateways --add`"}
 	}
 	if f, wrong := judgeReach(ctx, node, survey, probe(ctx, node.Network, gateways[at].Peer()), openPortHint(node)); wrong {

@@ -65,6 +65,7 @@ func (d *daemon) run(cmd *cobra.Command, node *nodedir.Node, serve, health func(
 		group.Go(func() error { return d.serveMetrics(ctx, listener, node, health) })
 	}
 	d.log.Info("starting", "role", node.Role, "id", node.Key.ID().String(), "listen", node.Listen, "version", cmd.Root().Version)
+	group.Go(func() error { return node.KeepLock(ctx) })
 	group.Go(func() error { defer cancel(); return serve(ctx) })
 	if err := group.Wait(); err != nil && (cmd.Context().Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
@@ -96,6 +97,7 @@ func (d *daemon) serveMetrics(ctx context.Context, listener net.Listener, node *
 		}
 		return health(ctx)
 	}
+	d.metrics.MustRegister(handshakeMetrics()...)
 	d.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_healthy", Help: "1 if the health check passes."}, func() float64 {
 			if check(ctx) != nil {

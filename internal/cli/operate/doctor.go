@@ -123,6 +123,9 @@ func examineNode(ctx context.Context, dir string) []finding {
 	if running {
 		findings = append(findings, checkReachability(ctx, node, survey))
 	}
+	if node.Role == nodedir.Relay {
+		findings = append(findings, checkUplink(node.Relay.UplinkStatus()))
+	}
 	return append(findings, checkStore(ctx, node, running))
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -20,6 +22,36 @@ import (
 
 const gatewayLimitUsage = "the `rate` that all callers share, such as 950Mbit; keep it just under the machine's bandwidth"
 
+// webFlags adds the flags that let a gateway take browsers. set changes the settings that were given.
+func webFlags(cmd *cobra.Command) (set func(*nodedir.WebSettings) error) {
+	var given nodedir.WebSettings
+	flags := cmd.Flags()
+	flags.StringVar(&given.Cert, "web-cert", "", "take browsers too, with the certificate chain in this PEM `file`")
+	flags.StringVar(&given.Key, "web-key", "", "the PEM `file` with that certificate's key, if the chain's file lacks it")
+	flags.StringVar(&given.ACME, "web-acme", "", "take browsers too, with a certificate for this DNS `name` from Let's Encrypt, whose terms you accept")
+	flags.StringVar(&given.Directory, "web-acme-directory", "", "the `URL` of another ACME authority's directory")
+	flags.StringVar(&given.Proxied, "web-proxied", "", "take browsers from a reverse proxy at this `address`, with no TLS; let only the proxy reach it")
+	cmd.MarkFlagsMutuallyExclusive("web-cert", "web-acme")
+	return func(web *nodedir.WebSettings) (err error) {
+		if flags.Changed("web-proxied") {
+			web.Proxied = given.Proxied
+		}
+		if !slices.ContainsFunc([]string{"web-cert", "web-key", "web-acme", "web-acme-directory"}, flags.Changed) {
+			return nil
+		}
+		given.Key, given.Proxied = cmp.Or(given.Key, given.Cert), web.Proxied
+		if *web = given; web.Cert == "" {
+			return nil
+		} else if web.Cert, err = filepath.Abs(web.Cert); err != nil {
+			return err
+		} else if web.Key, err = filepath.Abs(web.Key); err != nil {
+			return err
+		}
+		_, err = gateway.ReadCertificate(*web)
+		return err
+	}
+}
+
 func gatewayCommand() *cobra.Command {
 	cmd, f := nodeGroup(nodedir.Gateway, "Run a gateway, for users behind a strict proxy or firewall")
 	cmd.AddCommand(gatewayInitCommand(f), gatewayRunCommand(f), gatewaySetCommand(f))
@@ -35,6 +67,7 @@ func gatewayInitCommand(f *folder) *cobra.Command {
 	addr := cmd.Flags().String("addr", "", "the `address` at which users call it; most proxies allow only a DNS name and port 443")
 	cmd.Flags().StringVar(&node.Listen, "listen", "", "the `address` to listen on, if not the port of --addr")
 	cmd.Flags().Var((*units.Rate)(&node.GatewayLimit), "limit", gatewayLimitUsage)
+	setWeb := webFlags(cmd)
 	require(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("limit")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if node.Network, err = authority.ReadNetwork(*file); err != nil {
@@ -43,7 +76,9 @@ func gatewayInitCommand(f *folder) *cobra.Command {
 			return err
 		}
 		node.Dir, node.Key, node.Listen = f.dir, identity.NewKey(), cmp.Or(node.Listen, listenFor(*addr))
-		if err := nodedir.Init(node); err != nil {
+		if err := setWeb(&node.Web); err != nil {
+			return err
+		} else if err := nodedir.Init(node); err != nil {
 			return err
 		}
 		output.For(cmd).Notef("Start the gateway, and give this card to the network's operator, for `baton network gateways --add`:")
@@ -53,27 +88,29 @@ func gatewayInitCommand(f *folder) *cobra.Command {
 }
 
 func gatewaySetCommand(f *folder) *cobra.Command {
-	cmd := &cobra.Command{Use: "set --dir DIR [--limit RATE] [--listen ADDRESS]", Short: "Change a gateway's settings", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "set --dir DIR [--limit RATE] [--listen ADDRESS] [--web-...]", Short: "Change a gateway's settings", Args: cobra.NoArgs}
 	var limit int64
 	listen := cmd.Flags().String("listen", "", "the `address` to listen on")
 	cmd.Flags().Var((*units.Rate)(&limit), "limit", gatewayLimitUsage)
-	cmd.MarkFlagsOneRequired("limit", "listen")
+	setWeb := webFlags(cmd)
+	cmd.MarkFlagsOneRequired("limit", "listen", "web-cert", "web-acme", "web-proxied")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if cmd.Flags().Changed("limit") && limit == 0 {
 			return fault.Usage.Errorf("a gateway needs a limit, since it shares that rate among its callers")
 		}
 		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error {
 			node.GatewayLimit, node.Listen = cmp.Or(limit, node.GatewayLimit), cmp.Or(*listen, node.Listen)
-			return nil
+			return setWeb(&node.Web)
 		})
 		if err != nil {
 			return err
 		}
 		return output.For(cmd).Result("gateway", struct {
-			ID     identity.ID `json:"id"`
-			Listen string      `json:"listen"`
-			Limit  int64       `json:"limit"`
-		}{node.Key.ID(), node.Listen, node.GatewayLimit}, "Saved. The gateway reads its settings when it starts.")
+			ID     identity.ID         `json:"id"`
+			Listen string              `json:"listen"`
+			Limit  int64               `json:"limit"`
+			Web    nodedir.WebSettings `json:"web,omitzero"`
+		}{node.Key.ID(), node.Listen, node.GatewayLimit, node.Web}, "Saved. The gateway reads its settings when it starts.")
 	}
 	return cmd
 }

@@ -19,7 +19,7 @@ import (
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "network", Short: "Set up a network, invite to it, change it and look at it"}
 	cmd.AddCommand(networkInitCommand(), inviterCommand(), inviteCommand(), invitesCommand(), withdrawCommand(), networkStatusCommand(),
-		changeCommand(), gatewaysCommand(), updateCommand(), networkBackupCommand(), networkRestoreCommand())
+		changeCommand(), gatewaysCommand(), pageCommand(), updateCommand(), networkBackupCommand(), networkRestoreCommand())
 	return cmd
 }
 

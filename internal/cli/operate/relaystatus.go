@@ -71,6 +71,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 		fmt.Fprintf(&text, "%-9s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("Relay", "%s, up for %s", s.ID.Short(), units.Duration(time.Duration(s.UptimeSeconds)*time.Second))
+	line("Carried", "%s to recipients and %s to other relays, in all", units.Size(s.ToRecipients), units.Size(s.ToRelays))
 	switch {
 	case s.Resting != "":
 		line("Roster", "resting: %s", s.Resting)
@@ -93,6 +94,9 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Reach.Attached > 0 || s.Reach.SplicedBytes > 0 {
 		line("Middle", "for %d outbound-only relays; %s spliced since its start", s.Reach.Attached, units.Size(s.Reach.SplicedBytes))
 	}
+	if s.Uplink.Counted > 0 {
+		line("Uplink", "%s", uplinkText(s.Uplink))
+	}
 	settings.Capacity = s.Capacity // the setting may have changed since the relay started
 	line("Space", "%s used of %s%s", units.Size(s.Used), spaceText(settings), roomText(s, settings))
 	if s.Trouble != "" {
@@ -109,7 +113,6 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	} else {
 		line("Month", "%s in the last 31 days", units.Size(s.MonthBytes))
 	}
-	line("Carried", "%s to recipients and %s to other relays, in all", units.Size(s.ToRecipients), units.Size(s.ToRelays))
 	if s.Draining {
 		line("Drain", "%s", drainText(s))
 	}

@@ -91,8 +91,8 @@ func (r *relayFlags) prepare(cmd *cobra.Command, f *folder, invite string) error
 // firstStart makes a relay and spends the invite on it. It may run unattended, so it refuses if there is any sign
 // that the relay already exists on a missing disk.
 func (r *relayFlags) firstStart(cmd *cobra.Command, dir, invite string) error {
-	if !cmd.Flags().Changed("capacity") || !cmd.Flags().Changed("uplink") {
-		return fault.Usage.Errorf("%s holds no relay, and a new one needs --capacity and --uplink", dir)
+	if !cmd.Flags().Changed("capacity") {
+		return fault.Usage.Errorf("%s holds no relay, and a new one needs --capacity", dir)
 	}
 	planned := &nodedir.Node{Role: nodedir.Relay, Dir: dir, StoreDir: cmp.Or(r.store, filepath.Join(dir, "store"))}
 	if err := checkUnused(planned, disk.Due()); err != nil {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/connect/transport"
+	"baton/internal/core/admission"
 	"baton/internal/core/custody"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
@@ -36,6 +37,10 @@ type networkStatus struct {
 	Backlog    int         `json:"backlog"`
 	Endangered int         `json:"endangered"`
 	Lost       int         `json:"lost"`
+
+	Room admission.Room `json:"room"`
+	formatStatus
+	outlook
 
 	EndangeredDeliveries int `json:"endangered_deliveries"`
 	LostDeliveries       int `json:"lost_deliveries"`
@@ -79,6 +84,7 @@ type relayEntry struct {
 	Draining     bool        `json:"draining"`
 	OutOfReach   bool        `json:"out_of_reach"`
 	OutboundOnly bool        `json:"outbound_only"` // its addresses are "via" those of its middle relays
+	Outdated     bool        `json:"outdated"`      // its program does not know the newest format
 }
 
 func networkStatusCommand() *cobra.Command {
@@ -113,6 +119,7 @@ func networkStatusCommand() *cobra.Command {
 			pending = operator.Pending()
 		}
 		status := summarize(callRoll(cmd.Context(), n.Newest(), key, pending), survey)
+		status.outlook = askOutlook(cmd.Context(), n.Newest(), key, status.Records)
 		status.Gateways = probeGateways(cmd.Context(), n)
 		if err := output.For(cmd).Result("network", status, status.text(*listRelays)); err != nil {
 			return err
@@ -172,7 +179,7 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 		ID: n.ID, Name: n.Name, Epoch: n.Epoch, Next: roll.steps(), Quorum: n.Quorum(), Relays: []relayEntry{},
 		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered, Lost: survey.Backlog.Lost,
 		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries, UnknownDeliveries: survey.Unknown,
-		Checked: survey.Checked,
+		Checked: survey.Checked, Room: admission.RoomOn(survey.Roster, survey.Promised), formatStatus: formatOn(n, survey.Roster),
 	}
 	for _, answer := range survey.Nodes {
 		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
@@ -191,10 +198,23 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 		volunteers[r.Volunteer] = true
 		s.Capacity, s.Usable, s.Free = s.Capacity+r.Capacity, s.Usable+placement.Usable(&r), s.Free+r.Free
 		addrs := network.Addrs(r.Addr)
-		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach, r.OutboundOnly()})
+		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach, r.OutboundOnly(), r.OnlyUpTo != 0})
 	}
 	s.RelaysUp, s.Volunteers = len(s.Relays), len(volunteers)
 	return s
+}
+
+// shortageText returns a warning line, or "" if the network has room to spare.
+func shortageText(room admission.Room) string {
+	switch {
+	case room.Missing > 0:
+		return fmt.Sprintf("Room      %s is missing for the %s that is promised, so lots lose copies; add relays with %s or more\n",
+			units.Size(room.Missing), units.Size(room.Promised), units.Size(room.MissingWithoutLargest))
+	case room.MissingWithoutLargest > 0:
+		return fmt.Sprintf("Room      %s would be missing for the %s that is promised if the largest volunteer left; add relays\n",
+			units.Size(room.MissingWithoutLargest), units.Size(room.Promised))
+	}
+	return ""
 }
 
 func (s networkStatus) text(listRelays bool) string {
@@ -205,6 +225,7 @@ func (s networkStatus) text(listRelays bool) string {
 	} else {
 		fmt.Fprintf(&text, "Relays    %d up, of %s\n", s.RelaysUp, units.Count(s.Volunteers, "volunteer"))
 		fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
+		text.WriteString(s.lines() + shortageText(s.Room) + s.formatText())
 		fmt.Fprintf(&text, "Repair    %s short of copies, %d endangered\n", units.Count(s.Backlog, "lot"), s.Endangered)
 	}
 	if s.EndangeredDeliveries > 0 {
@@ -230,6 +251,7 @@ func (s networkStatus) text(listRelays bool) string {
 		}
 		return row
 	}))
+	text.WriteString(s.table())
 	if len(s.Gateways) > 0 {
 		text.WriteString("\n" + gatewaysText(s.Gateways))
 	}
@@ -248,7 +270,10 @@ func (s networkStatus) text(listRelays bool) string {
 			} else if r.OutOfReach {
 				free = "out of reach"
 			}
-			return []string{r.ID.Short(), r.Serial[:12], network.AddrList(r.Addrs...), r.Volunteer, r.Region, units.Rate(r.Uplink).String(), units.Size(r.Capacity).String(), free}
+			if r.Outdated {
+				free += ", old baton"
+			}
+			return []string{r.ID.Short(), r.Serial[:12], network.AddrList(r.Addrs...), r.Volunteer, r.Region, units.Bits(float64(r.Uplink)), units.Size(r.Capacity).String(), free}
 		}))
 	}
 	return text.String()

@@ -125,6 +125,11 @@ func at(stage wire.Stage) func(wire.NodeState) bool {
 
 func answers(s wire.NodeState) bool { return s.Stage != "" }
 
+// tooOldFor names the nodes of a draft that answer, and don't know its format.
+func (r rollCall) tooOldFor(draft network.Epoch) []string {
+	return r.those(draft.Records, func(s wire.NodeState) bool { return answers(s) && !s.Knows(draft) })
+}
+
 // awaitedHandover returns the step to take if too few nodes of an epoch are able to hand the record over to a draft.
 func (r rollCall) awaitedHandover(from *network.Network, draft digest.Hash, able func(wire.NodeState) bool) []string {
 	size, left := from.Size(), r.those(from.Records, able)
@@ -158,6 +163,7 @@ func (r rollCall) steps() []string {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
 		}
+		add(r.tooOldFor(r.next), fmt.Sprintf("upgrade and restart %%s, which can't take part in the draft's format %d", r.next.Format))
 		steps = append(steps, r.awaitedHandover(r.net, r.draft.Hash(), wire.NodeState.CanHandOver)...)
 		add(r.those(slices.Concat(nodes, r.outside(r.next.Records)), func(s wire.NodeState) bool { return s.Trouble != "" && approved(s) }),
 			"mend the disk of %s: until a node can write, neither it nor its approval counts for the change")

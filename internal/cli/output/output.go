@@ -17,23 +17,25 @@ import (
 	"baton/internal/core/printable"
 )
 
-const jsonFlag = "json"
+const jsonFlag, progressFlag = "json", "progress-json"
 
-// AddFlag gives root and all its commands the flag --json.
+// AddFlag gives root and all its commands the flags --json and --progress-json.
 func AddFlag(root *cobra.Command) {
 	root.PersistentFlags().Bool(jsonFlag, false, "write one JSON object a line; the last line is the result")
+	root.PersistentFlags().Bool(progressFlag, false, "like --json, with further lines of the types started, progress and error")
 }
 
 // A Printer writes for one command.
 type Printer struct {
 	Out, Err io.Writer
 	JSON     bool
+	Progress bool // see lines.go
 }
 
 // For returns cmd's printer.
 func For(cmd *cobra.Command) Printer {
-	flag := cmd.Flag(jsonFlag)
-	return Printer{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: flag != nil && flag.Value.String() == "true"}
+	isSet := func(name string) bool { return cmd.Flag(name) != nil && cmd.Flag(name).Value.String() == "true" }
+	return Printer{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: isSet(jsonFlag) || isSet(progressFlag), Progress: isSet(progressFlag)}
 }
 
 // Result writes text and a newline or, with --json, the struct value as one

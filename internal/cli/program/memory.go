@@ -10,11 +10,19 @@ import (
 // pause, free nothing, and take half the processor.
 const garbageBytes = 16 << 20
 
+// usablePercent is the part of its memory limit that Go lets the heap use. Of half a gigabyte, the rest is as much
+// as all the room for garbage.
+const usablePercent = 97
+
 // LimitMemory makes the collector keep the process under softBytes. While the memory in use leaves no room under
 // softBytes, the limit is raised to follow it after each collection.
 func LimitMemory(softBytes int64) {
-	debug.SetMemoryLimit(max(softBytes, memoryInUse()+garbageBytes))
+	debug.SetMemoryLimit(limitFor(softBytes))
 	runtime.AddCleanup(new([64]byte), LimitMemory, softBytes)
+}
+
+func limitFor(softBytes int64) int64 {
+	return max(softBytes, (memoryInUse()+garbageBytes)*100/usablePercent)
 }
 
 // memoryInUse returns what the last collection could not free.

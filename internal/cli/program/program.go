@@ -61,6 +61,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	root.InitDefaultCompletionCmd()
 	var started bool
 	prepare(root, &started)
+	root.SetFlagErrorFunc(blameCommandFirst)
 
 	cmd, err := root.ExecuteContextC(ctx)
 	printer := output.For(cmd)
@@ -68,17 +69,14 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	case err == nil:
 		return 0
 	case ctx.Err() != nil || errors.Is(err, ErrInterrupted):
-		printer.Notef("%s: interrupted", root.Name())
+		printer.Failure(root.Name(), "interrupted", "", Interrupted)
 		return Interrupted
 	case output.Unread(err):
 		return unread
 	case !started:
 		err = usageError(cmd, err)
 	}
-	printer.Notef("%s: %s", root.Name(), network.Redact(strings.TrimSpace(err.Error())))
-	if hint := fault.Hint(err); hint != "" {
-		printer.Notef("%s: hint: %s", root.Name(), network.Redact(hint))
-	}
+	printer.Failure(root.Name(), network.Redact(strings.TrimSpace(err.Error())), network.Redact(fault.Hint(err)), int(fault.ClassOf(err)))
 	return int(fault.ClassOf(err))
 }
 
@@ -103,6 +101,14 @@ func prepare(cmd *cobra.Command, started *bool) {
 	for _, child := range cmd.Commands() {
 		prepare(child, started)
 	}
+}
+
+// blameCommandFirst names a mistyped command in place of its flags, which its group can't know.
+func blameCommandFirst(cmd *cobra.Command, flagErr error) error {
+	if words := cmd.Flags().Args(); cmd.HasSubCommands() && cmd.SuggestionsMinimumDistance > 0 && len(words) > 0 {
+		return refuseGroup(cmd, words)
+	}
+	return flagErr
 }
 
 func refuseGroup(cmd *cobra.Command, args []string) error {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 )
@@ -59,15 +60,19 @@ func (s Size) String() string {
 // Type implements pflag.Value.
 func (Size) Type() string { return "SIZE" }
 
-// Set implements pflag.Value.
+// Set implements pflag.Value. The unit must say whether it counts bits or bytes.
 func (r *Rate) Set(text string) error {
 	value, unit, ok := parseQuantity(text)
 	switch unit = strings.TrimSuffix(unit, "/s"); {
-	case unit == "b" && text != strings.ToLower(text):
-		return fmt.Errorf("%.40q could mean bits or bytes: write it like 200Mbit or 25MB", text)
+	case !ok, unit == "B", unit == "Bps", value == 0 && unit == "":
 	case unit == "bps", strings.EqualFold(unit, "bit"), strings.EqualFold(unit, "bits"):
 		value /= 8
-	case unit != "" && unit != "Bps" && !strings.EqualFold(unit, "B"):
+	case unit == "b", unit == "" && strings.ContainsFunc(text, unicode.IsLetter):
+		parts := quantity.FindStringSubmatch(strings.TrimSpace(text))
+		amount := parts[1] + strings.Replace(strings.ToUpper(parts[2]), "I", "i", 1)
+		return fmt.Errorf("%.40q could mean bits or bytes: write %sbit for %s, or %sB for %s",
+			text, amount, Rate(math.Round(value/8)), amount, Bits(value))
+	case unit != "":
 		ok = false
 	}
 	if !ok || (value > 0 && value < 1) {
@@ -76,6 +81,9 @@ func (r *Rate) Set(text string) error {
 	*r = Rate(math.Round(value))
 	return nil
 }
+
+// Bits returns a rate of bytes a second in bits, as the speed of a line is given.
+func Bits(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") }
 
 // String rounds the rate for people to read.
 func (r Rate) String() string {

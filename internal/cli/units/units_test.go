@@ -1,6 +1,7 @@
 package units
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -32,9 +33,18 @@ func TestSize(t *testing.T) {
 
 func TestRate(t *testing.T) {
 	check(t, map[string]Rate{
-		"0": 0, "200Mbit": 25e6, "25MB": 25e6, "25MB/s": 25e6, "1Gbit/s": 125e6, "80Mbps": 10e6, "1MiB": 1 << 20, "25mb": 25e6, "1000": 1000,
-		"200Mb": refused, "1bit": refused, "fast": refused, "5MB/h": refused, "": refused,
+		"0": 0, "200Mbit": 25e6, "25MB": 25e6, "25MB/s": 25e6, "1Gbit/s": 125e6, "80Mbps": 10e6, "1MiB": 1 << 20, "100mbps": 12.5e6, "8kbit": 1000, "1000": 1000,
+		"200Mb": refused, "25mb": refused, "25mb/s": refused, "100M": refused, "1g/s": refused, "1mib": refused, "1bit": refused, "fast": refused, "5MB/h": refused, "": refused,
 	})
+}
+
+func TestARateThatMayBeBitsOrBytesIsRefusedWithBothReadings(t *testing.T) {
+	for _, text := range []string{"100mb", "100Mb/s", "100M", "100 m"} {
+		const want = "write 100Mbit for 13 MB/s, or 100MB for 800 Mbit/s"
+		if err := new(Rate).Set(text); err == nil || !strings.HasSuffix(err.Error(), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
 }
 
 func TestDuration(t *testing.T) {

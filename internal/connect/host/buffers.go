@@ -13,6 +13,8 @@ import (
 type buffers struct {
 	pool *buffer.Pool
 	skip int // bytes of a page before each buffer
+	// stagger is the most bytes that a buffer begins later than that. See [Config.Staggered].
+	stagger int
 
 	mu   sync.Mutex
 	lent map[machine.Buffer]*loan
@@ -51,24 +53,31 @@ func (l *loan) fill() {
 	l.coming = slices.Delete(l.coming, 0, len(l.coming))
 }
 
-func newBuffers(budget, alignedAt int) *buffers {
+const cacheLineBytes = 64
+
+func newBuffers(config Config) *buffers {
 	const rounding = 16 // the pool counts whole pages, and a machine does not
-	return &buffers{
-		pool: buffer.NewPool(budget + budget/rounding),
-		skip: (buffer.RoundUp(alignedAt) - alignedAt) % buffer.PageBytes,
+	b := &buffers{
+		pool: buffer.NewPool(config.BufferBytes + config.BufferBytes/rounding),
+		skip: (buffer.RoundUp(config.AlignedAt) - config.AlignedAt) % buffer.PageBytes,
 		lent: map[machine.Buffer]*loan{},
 	}
+	if config.Staggered {
+		b.stagger = buffer.PageBytes - cacheLineBytes
+	}
+	return b
 }
 
 func (b *buffers) lend(name machine.Buffer, bytes int) {
-	pooled, ok := b.pool.TryGet(b.skip + bytes)
+	pooled, ok := b.pool.TryGet(b.skip + b.stagger + bytes)
 	pages := pooled
 	if !ok {
-		pages = buffer.New(b.skip + bytes)
+		pages = buffer.New(b.skip + b.stagger + bytes)
 	}
+	start := b.skip + int(name%machine.Buffer(b.stagger/cacheLineBytes+1))*cacheLineBytes
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.lent[name] = &loan{bytes: pages[b.skip:], pooled: pooled}
+	b.lent[name] = &loan{bytes: pages[start : start+bytes], pooled: pooled}
 }
 
 // find returns the named loan, once all the bytes that it expects have been copied into it.

@@ -40,6 +40,9 @@ func (p pcp) forward(ctx context.Context, r route, outside uint16, lease time.Du
 		return 0, err
 	}
 	defer conn.Close()
+	if lease == 0 {
+		outside = 0 // RFC 6887, 15.1, with erratum 3621
+	}
 	request := pcpMessage{
 		Version: pcpVersion, Opcode: pcpMap, Lifetime: uint32(lease.Seconds()), Client: r.inside.Addr().As16(), Nonce: p.nonce,
 		Protocol: tcpProtocol, Inside: r.inside.Port(), Outside: outside, Address: netip.IPv4Unspecified().As16(),

@@ -23,6 +23,7 @@ import (
 // The errors of UPnP that are told apart.
 const (
 	upnpConflict      = 718
+	upnpSamePortsOnly = 724
 	upnpPermanentOnly = 725
 )
 
@@ -129,6 +130,8 @@ func add(ctx context.Context, f forwarder, inside netip.AddrPort, outside uint16
 		switch refusal.Detail.UPnPError.Errorcode {
 		case upnpConflict:
 			outside = firstFree + rand.N[uint16](firstFree)
+		case upnpSamePortsOnly:
+			outside = inside.Port()
 		case upnpPermanentOnly:
 			return 0, errPermanentOnly
 		default:

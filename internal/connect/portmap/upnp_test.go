@@ -101,3 +101,21 @@ func TestTheMappingFollowsARouterThatChangesLines(t *testing.T) {
 		t.Errorf("the port was not given back: %v", err)
 	}
 }
+
+// A plainRouter can't translate ports.
+type plainRouter struct{ forwarder }
+
+func (plainRouter) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ string, inside uint16, _ string, _ bool, _ string, _ uint32) error {
+	if outside == inside {
+		return nil
+	}
+	refusal := new(soap.SOAPFaultError)
+	refusal.Detail.UPnPError.Errorcode = 724
+	return refusal
+}
+
+func TestARouterThatDemandsEqualPortsGetsThem(t *testing.T) {
+	if port, err := add(t.Context(), plainRouter{}, netip.MustParseAddrPort("127.0.0.1:7440"), 443, lease); err != nil || port != 7440 {
+		t.Errorf("it maps port %d, with the error %v", port, err)
+	}
+}

@@ -1,7 +1,12 @@
 package transport
 
 import (
+	"bufio"
 	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -58,6 +63,33 @@ func TestALoginIsReadAsItIsTyped(t *testing.T) {
 		password, _ := proxy.User.Password()
 		if got := strings.Join([]string{proxy.Scheme, proxy.Host, proxy.User.Username(), password}, " "); got != want {
 			t.Errorf("%q reads as %q", setting, got)
+		}
+	}
+}
+
+func TestAProxysInterimAnswersAreSkipped(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() {
+		defer far.Close()
+		if _, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
+			_, _ = io.WriteString(far, "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 200 OK\r\n\r\n")
+		}
+	}()
+	answer, err := connect(near, &url.URL{}, "relay.test:7440")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		t.Errorf("the answer is %s", answer.Status)
+	}
+}
+
+func TestAProxysTimeoutIsNoBan(t *testing.T) {
+	for status, forbidden := range map[int]bool{403: true, 405: true, 408: false, 504: false} {
+		if err := tunnelFailure(&url.URL{Host: "proxy.test"}, status); err == nil || errors.Is(err, errForbidden) != forbidden {
+			t.Errorf("%d gives %v", status, err)
 		}
 	}
 }

@@ -47,8 +47,8 @@ func (c *Client) Within(only roster.Filter, offer statement.Offer) *Client {
 	return c.withDetour(d)
 }
 
-// CheckWayForLink returns an error if c reaches the record nodes only through gateways, and an upload link's
-// restriction allows none of them. The record nodes stand for the relays, which only the link's owner is shown.
+// CheckWayForLink returns an error if c reaches the record nodes only through gateways, and none that an upload
+// link's restriction allows answers. The record nodes stand for the relays, which only the link's owner is shown.
 func (c *Client) CheckWayForLink(ctx context.Context, only roster.Filter) error {
 	d := c.detour
 	if only.IsZero() || d.routes == nil || !d.isDetoured() {
@@ -58,10 +58,11 @@ func (c *Client) CheckWayForLink(ctx context.Context, only roster.Filter) error 
 	call, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	var tries sync.WaitGroup
-	var direct atomic.Bool
-	for _, g := range d.net.Gateways() {
+	var found atomic.Bool
+	for _, g := range Gateways(d.net) {
 		tries.Go(func() {
 			if c.withDetour(d).checkCarries(call, g) == nil {
+				found.Store(true)
 				cancel()
 			}
 		})
@@ -70,14 +71,17 @@ func (c *Client) CheckWayForLink(ctx context.Context, only roster.Filter) error 
 		tries.Go(func() {
 			if conn, err := c.connectDirectly(call, node, nil); err == nil {
 				_ = conn.Close()
-				direct.Store(true)
+				found.Store(true)
 				cancel()
 			}
 		})
 	}
 	tries.Wait()
-	if ctx.Err() != nil || direct.Load() || slices.ContainsFunc(d.net.Gateways(), only.Carries) {
+	if ctx.Err() != nil || found.Load() {
 		return context.Cause(ctx)
+	} else if slices.ContainsFunc(Gateways(d.net), only.Carries) {
+		return fault.WithHint(fault.Later.Errorf("this computer reaches relays only through gateways, and none that the upload link allows can be reached"),
+			"the link is still unused; use another connection, or ask the network's operator which gateways your proxy must let through")
 	}
 	return fault.Later.Wrap(d.refusal())
 }
@@ -96,11 +100,11 @@ func (c *Client) checkCarries(ctx context.Context, g network.Gateway) error {
 	if time.Since(ts.askedAt) > gatewayListLife {
 		var news wire.GatewayNews
 		if news, err = Do(ctx, c, g.Peer(), wire.Gateways, wire.GatewayNews{}); err == nil {
-			_ = d.net.TakePresentGateways(news.List) // the roster brings the list too
+			_ = news.Give(d.net.TakePresentGateways) // the roster brings the list too
 			ts.askedAt = time.Now()
 		}
 	}
-	if !slices.ContainsFunc(d.net.Gateways(), func(now network.Gateway) bool { return now.ID == g.ID && d.only.Carries(now) }) {
+	if !slices.ContainsFunc(Gateways(d.net), func(now network.Gateway) bool { return now.ID == g.ID && d.only.Carries(now) }) {
 		return d.refusal()
 	}
 	return err

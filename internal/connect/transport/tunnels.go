@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -33,14 +34,15 @@ type tunnels struct {
 // A tunnel is one connection to a gateway.
 type tunnel struct {
 	net.Conn
-	among  *tunnels
-	stream bool
-	asked  atomic.Bool // it was written to, and has had neither an answer nor a look since
+	carrier io.ReadWriter // the connection itself, until a [Door] leaves its TLS
+	among   *tunnels
+	stream  bool
+	asked   atomic.Bool // it was written to, and has had neither an answer nor a look since
 }
 
 // add takes over a connection to the gateway. watch runs from the first connection until the last is closed.
 func (ts *tunnels) add(ctx context.Context, conn net.Conn, stream bool, watch func(context.Context)) *tunnel {
-	t := &tunnel{Conn: conn, among: ts, stream: stream}
+	t := &tunnel{Conn: conn, carrier: conn, among: ts, stream: stream}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.open[t] = true; len(ts.open) == 1 {
@@ -70,7 +72,7 @@ func (ts *tunnels) closeAll() {
 }
 
 func (t *tunnel) Read(p []byte) (int, error) {
-	n, err := t.Conn.Read(p)
+	n, err := t.carrier.Read(p)
 	if n > 0 {
 		t.asked.Store(false)
 		t.among.heard.Store(true)
@@ -80,7 +82,7 @@ func (t *tunnel) Read(p []byte) (int, error) {
 
 func (t *tunnel) Write(p []byte) (int, error) {
 	t.asked.Store(true)
-	return t.Conn.Write(p)
+	return t.carrier.Write(p)
 }
 
 func (t *tunnel) Close() error {
@@ -100,7 +102,7 @@ func (c *Client) watchGateway(ctx context.Context, g network.Gateway, ts *tunnel
 		if ts.heard.Swap(false) || !ts.awaited() {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(c.detour.net.Gateways()), func(other network.Gateway) bool {
+		others := slices.DeleteFunc(slices.Clone(Gateways(c.detour.net)), func(other network.Gateway) bool {
 			return other.ID == g.ID || !c.detour.only.Carries(other)
 		})
 		answers := func(g network.Gateway) bool { return c.answers(ctx, g) }

@@ -87,7 +87,7 @@ func TestReasons(t *testing.T) {
 		"more than the quota":      {withQuota(offer(0, 100e6), 99e6), gateWith(), eight(), fault.Local, "can never fit your quota of 99 MB"},
 		"over quota":               {withQuota(eves(0, 100e6), 150e6), gateWith(eves(1, 60e6)), eight(), fault.Later, "over quota"},
 		"all of the quota":         {withQuota(eves(0, 100e6), 150e6), gateWith(eves(1, 50e6)), eight(), 0, ""},
-		"many copies":              {withQuota(manyCopies, 150e6), gateWith(), eight(), fault.Local, "counts as 25"},
+		"many copies":              {withQuota(manyCopies, 150e6), gateWith(), eight(), fault.Local, "counts as 22"},
 		"nothing but parity":       {withQuota(padded, 1), gateWith(), eight(), fault.Local, "quota"},
 		"many tiny lots":           {splintered, gateWith(), eight(), fault.Later, "small lots"},
 		"many tiny deliveries":     {eves(0, 10), gateWith(tiny...), eight(), fault.Later, "1024 live deliveries"},
@@ -112,8 +112,12 @@ func TestADefaultSendCountsAsItsBytes(t *testing.T) {
 		huge[i].Uplink = 12.5e9
 	}
 	for bytes := int64(admission.DefaultQuota); bytes > 0; bytes = bytes * 49 / 50 {
-		if err := gateWith().Decide(withQuota(offer(0, bytes), bytes), roster.New(huge), start); err != nil {
-			t.Fatalf("%d bytes: %v", bytes, err)
+		for _, volunteers := range []int{5, 2000} {
+			o := withQuota(offer(0, bytes), bytes)
+			o.Geometry, _ = geometry.PlanAmong(volunteers, 100, bytes)
+			if err := gateWith().Decide(o, roster.New(huge), start); err != nil {
+				t.Fatalf("%d bytes among %d volunteers: %v", bytes, volunteers, err)
+			}
 		}
 	}
 }

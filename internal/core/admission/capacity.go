@@ -60,21 +60,31 @@ type relayOffers struct {
 func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffers, usable int64) {
 	o.roster = r
 	numbers, relays := map[string]int{}, r.Relays()
+	part := marginPercent(r)
+	stretched := time.Duration(percent(int64(life), part))
 	for i := range relays {
 		relay := &relays[i]
-		if size := placement.UsableFor(relay, life); size >= max(lotBytes, 1) {
+		if size := placement.UsableFor(relay, stretched); size >= max(lotBytes, 1) {
 			number, known := numbers[relay.Volunteer]
 			if !known {
 				number = len(numbers)
 				numbers[relay.Volunteer] = number
 			}
 			o.relays, o.volunteers, usable = append(o.relays, relay), append(o.volunteers, number), usable+size
-			o.sizes, o.repairs = append(o.sizes, size), append(o.repairs, placement.Repairable(relay, life))
-			o.surges = append(o.surges, heldInASurge(relay, life))
+			o.sizes, o.repairs = append(o.sizes, size), append(o.repairs, placement.Repairable(relay, stretched))
+			o.surges = append(o.surges, percent(heldInASurge(relay, life), part))
 		}
 	}
 	o.sizes, o.repairs, o.surges = believed(o.sizes), believed(o.repairs), believed(o.surges)
 	return o, usable
+}
+
+// marginPercent returns for how much r's uplinks count. Large packages take a tenth more for parity, with which they
+// outlast a longer backlog. That tenth comes out of the margins for repair and for a surge, but only as the volunteers
+// get so many that chance and single crowds even out. See journal/shapes.md.
+func marginPercent(r *roster.Roster) int64 {
+	const from, eachPercent, most = 400, 100, 10
+	return 100 + int64(min(max(len(r.Volunteers().Keys)-from, 0)/eachPercent, most))
 }
 
 // limitAt returns what may be promised of the space of the relays that work in an hour.
@@ -94,16 +104,16 @@ func (o relayOffers) limitAt(hour, copies int) int64 {
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
 		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
-	var repaired, held int64
+	var repaired, held, carried int64
 	for i, relay := range o.relays {
 		if repaired < space && !relay.Away.Has(hour) && relay.Reachable() {
 			repaired = min(space, repaired+percent(o.repairs[i], reachablePercent))
 		}
 		if !relay.Away.Has(hour) {
-			held += o.surges[i]
+			held, carried = held+o.surges[i], carried+o.repairs[i]
 		}
 	}
-	return withinASurge(fillable(repaired, len(sizes)), held, len(sizes))
+	return withinUplinks(withinASurge(fillable(repaired, len(sizes)), held, len(sizes)), carried, len(sizes))
 }
 
 // checkHours is called for an offer that r is too small for. It returns an error if the cause is the volunteers'

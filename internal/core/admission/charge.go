@@ -15,9 +15,9 @@ const (
 	// A relay gives each lot a file with a head, and keeps each delivery's grant.
 	lotCost, deliveryCost = 8 << 10, 64 << 10
 
-	// A byte of quota pays for this much on relays, in tenths. Three copies with
-	// parity take 3.28, and the rest is for padding and the listing.
-	tenthsPerQuotaByte = 35
+	// A byte of quota pays for this much on relays, in tenths. Three copies with parity take 3.28 to 3.94,
+	// depending on the shape, and the rest is for padding and the listing.
+	tenthsPerQuotaByte = 40
 	// uncharged covers the larger overhead of a few small packages.
 	uncharged = 6_000_000
 
@@ -70,7 +70,7 @@ func checkLimits(o Offer, held charge, excess int64, relays int) error {
 	case o.Quota > 0 && alone.quota() > o.Quota:
 		return fault.WithHint(
 			fault.Local.Errorf("the package, which counts as %s, can never fit your quota of %s", size(alone.quota()), size(o.Quota)),
-			"send it in smaller parts or fewer copies, or ask the network's operator for an invite with a larger quota")
+			"send it in smaller parts or fewer copies; a home's quota can't be raised, so a larger invite from the network's operator needs a new home, and gives you a new id")
 	case o.Quota > 0 && all.quota() > o.Quota:
 		return fault.WithHint(
 			fault.Later.Errorf("over quota: your other deliveries take %s of your %s, and the package counts as %s",

@@ -118,11 +118,11 @@ func (a *account) earns(w waiter, even, most int64) bool {
 	return a.live.stored <= even && a.live.stored+w.stored <= most && a.queued.covers(w.stored) && a.uploads.covers(a.uploads.held+w.stored)
 }
 
-// Waiting returns the length of the line at the last decision.
-func (g *Gate) Waiting() (offers int) {
+// Waiting returns the length of the line. An offer whose sender has stopped asking is no longer in it.
+func (g *Gate) Waiting(now time.Time) (offers int) {
 	for _, a := range g.accounts {
-		for id := range a.line {
-			if _, admitted := g.offers[id]; !admitted {
+		for id, w := range a.line {
+			if _, admitted := g.offers[id]; !admitted && now.Sub(w.last) <= QueueTimeout {
 				offers++
 			}
 		}

@@ -5,30 +5,37 @@ import (
 	"testing"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/geometry"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 )
 
-// These are the figures of "How many volunteers you need" in the README.
+// These are the figures of "How many volunteers you need" in docs/operators.md.
 func TestVolunteersForTwoTerabytes(t *testing.T) {
 	const mbit = 1e6 / 8
-	master := offer(1, 2e12)
-	if stored := admission.Stored(master.Geometry, master.Copies); stored < 6.55e12 || stored > 6.65e12 {
-		t.Errorf("2 TB takes %d bytes on relays, and the README says 6.6 TB", stored)
+	master := func(volunteers int) (o admission.Offer) {
+		o = offer(1, 2e12)
+		o.Geometry, _ = geometry.PlanAmong(volunteers, 100, 2e12)
+		return o
+	}
+	for volunteers, want := range map[int]int64{63: 6.6e12, 64: 7.2e12} {
+		if stored := admission.Stored(master(volunteers).Geometry, 3); stored < want-0.05e12 || stored > want+0.05e12 {
+			t.Errorf("among %d volunteers 2 TB takes %d bytes on relays, and docs/operators.md says %d", volunteers, stored, want)
+		}
 	}
 	for _, c := range []struct {
 		name             string
 		capacity, uplink int64
 		openOneIn, want  int
 	}{
-		{"slow homes", 60e9, 20 * mbit, 1, 197},
+		{"slow homes", 60e9, 20 * mbit, 1, 217},
 		{"fast homes", 300e9, 100 * mbit, 1, 41},
 		{"fast homes with large disks", 1e12, 100 * mbit, 1, 27},
 		{"fast homes with larger disks", 3e12, 100 * mbit, 1, 27},
 		{"fast homes, half with no open port", 300e9, 100 * mbit, 2, 42},
 		{"servers", 3e12, 1000 * mbit, 1, 3},
 	} {
-		all := relays(slices.Repeat([]int64{c.capacity}, 200)...)
+		all := relays(slices.Repeat([]int64{c.capacity}, 250)...)
 		for i := range all {
 			all[i].Uplink = c.uplink
 			if (i+1)%c.openOneIn != 0 {
@@ -36,11 +43,11 @@ func TestVolunteersForTwoTerabytes(t *testing.T) {
 			}
 		}
 		fewest := 1
-		for fewest < len(all) && gateWith().Decide(master, roster.New(slices.Clone(all[:fewest])), start) != nil {
+		for fewest < len(all) && gateWith().Decide(master(fewest), roster.New(slices.Clone(all[:fewest])), start) != nil {
 			fewest++
 		}
 		if fewest != c.want {
-			t.Errorf("%s: 2 TB is first admitted with %d volunteers, and the README says %d", c.name, fewest, c.want)
+			t.Errorf("%s: 2 TB is first admitted with %d volunteers, and docs/operators.md says %d", c.name, fewest, c.want)
 		}
 	}
 }

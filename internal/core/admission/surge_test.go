@@ -27,8 +27,10 @@ func TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon(t *testing.T) {
 			}
 			limit = next
 		}
-		if float64(limit) > held || float64(limit) < 0.85*held {
-			t.Errorf("with disks of %d the limit is %d, and the relays would hold %.0f", disk, limit, held)
+		// If churn doubles, all that is promised must move once in half a life, on half of the uplinks.
+		moved := volunteers * float64(all[0].Uplink) / 2 * placement.MeanLife.Seconds() / 2
+		if most := min(held, moved); float64(limit) > most || float64(limit) < 0.85*most {
+			t.Errorf("with disks of %d the limit is %d; the relays would hold %.0f, and move %.0f", disk, limit, held, moved)
 		}
 	}
 }

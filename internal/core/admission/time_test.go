@@ -37,8 +37,11 @@ func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 	gate.Drop(old.ID, start.Add(4*admission.QueueTimeout))
 	want(small, 4*admission.QueueTimeout, false)
 	want(large, 4*admission.QueueTimeout, true)
-	if gate.Waiting() != 1 {
-		t.Errorf("%d offers wait, want 1", gate.Waiting())
+	if waiting := gate.Waiting(start.Add(5 * admission.QueueTimeout)); waiting != 1 {
+		t.Errorf("%d offers wait, want 1", waiting)
+	}
+	if waiting := gate.Waiting(start.Add(5*admission.QueueTimeout + time.Second)); waiting != 0 {
+		t.Errorf("%d offers wait after their senders have stopped asking", waiting)
 	}
 }
 
@@ -130,12 +133,12 @@ func TestASlowUploadWaitsOnlyIfItsRoomIsGone(t *testing.T) {
 func TestRoomForManyEvenSharesIsHeldForOneAtATime(t *testing.T) {
 	gate := gateWith()
 	for n := range 60 {
-		gate.HandedOff(offer(10+n, 25e6), start)
+		gate.HandedOff(offer(10+n, 21e6), start)
 	}
 	want, large, greedy := asking(t, gate), offer(1, 400e6), offer(2, 400e6)
 	want(large, 0, false)
 	want(large, time.Minute, false)
-	want(offer(99, 25e6), time.Minute, false)
+	want(offer(99, 21e6), time.Minute, false)
 	for n := range 10 {
 		gate.Drop(offer(60+n, 1).ID, start.Add(time.Minute))
 	}
@@ -147,7 +150,7 @@ func TestRoomForManyEvenSharesIsHeldForOneAtATime(t *testing.T) {
 			t.Fatalf("after %v it is told %+v", after, turn)
 		}
 		gate.Drop(offer(10+minute, 1).ID, start.Add(after))
-		if gate.Decide(offer(100+minute, 25e6), eight(), start.Add(after)) != nil { // as it would if the second had room held
+		if gate.Decide(offer(100+minute, 21e6), eight(), start.Add(after)) != nil { // as it would if the second had room held
 			t.Fatal("the limit is not where the documents say")
 		}
 	}

@@ -113,7 +113,11 @@ func MedianOverview(overviews []Overview) (median Overview) {
 func (o Overview) Describe() string {
 	text := fmt.Sprintf("%d of %s", o.Judged, counted(o.Deliveries, "delivery", "deliveries"))
 	if o.Judged == 0 {
-		return text
+		return text + ": the first check is due"
 	}
-	return fmt.Sprintf("%s, the earliest %s: at least %s", text, Ago(o.OldestSeconds), o.Checks.Describe("then"))
+	text = fmt.Sprintf("%s, the earliest %s: at least %s", text, Ago(o.OldestSeconds), o.Checks.Describe("then"))
+	if o.Judged > 1 {
+		text += "; a relay counts as a holder once for each delivery"
+	}
+	return text
 }

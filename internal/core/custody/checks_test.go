@@ -19,3 +19,16 @@ func TestChecksInWords(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverviewExplainsItsCounts(t *testing.T) {
+	const some = " deliveries, the earliest under a minute ago: at least 3 copies signed; 6 of 6 holders sampled then; no full read is known"
+	for judged, want := range []string{
+		"0 of 30 deliveries: the first check is due",
+		"1 of 30" + some,
+		"2 of 30" + some + "; a relay counts as a holder once for each delivery",
+	} {
+		if got := (custody.Overview{Deliveries: 30, Judged: judged, Checks: custody.Checks{Copies: 3, Holders: 6, Sampled: 6}}).Describe(); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -21,7 +21,7 @@ type Record struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
 	Boot     roster.Boot
-	Seq      uint64 // rises with each change under one Boot
+	Seq      uint64 // the relay's counter, as of a moment since the last change of Lots; see [roster.Boot]
 	Lots     delivery.LotSet
 	Roots    digest.Hash // merkle.Subset of Lots
 	Nonce    Nonce       // the asker's, or zero in an announcement
@@ -41,6 +41,9 @@ func Open(m signed.Message, network identity.ID, id delivery.ID, lots int) (Reco
 
 // IsOf reports whether r is on a delivery that has the given number of lots.
 func (r Record) IsOf(id delivery.ID, lots int) bool { return r.Delivery == id && r.Lots.Below(lots) }
+
+// Stands reports whether r still counts, given the boot that the roster lists for its relay.
+func (r Record) Stands(listed roster.Boot) bool { return listed.Upholds(r.Boot, r.Seq) }
 
 // Binds reports whether an opened record is for the lots with these roots.
 func (r Record) Binds(lotRoots []digest.Hash) bool {

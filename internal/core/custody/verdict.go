@@ -91,6 +91,7 @@ func (e Evidence) withUnsure(counts []placement.Count) []placement.Count {
 
 // What [placement.Lost] and [Unknown] mean, in every view, as words that can follow a colon.
 const (
-	LostText    = "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again"
+	LostText = "parts of it can be neither read nor rebuilt; their holders have lost them, or are silent and may return; " +
+		"its sender, or a recipient who has the files, can run `baton heal`, which uploads only what is missing"
 	UnknownText = "no relay that answers has a part of it, or only one does; others that may hold it gave this machine no answer in time, or have damaged copies"
 )

@@ -1,6 +1,6 @@
 // Package epoch holds the counting rules by which one set of record nodes votes,
 // and hands over to the next. The nodes, the history checker and the exhaustive
-// model in its tests all use them. docs/record.md gives the reasoning.
+// model in its tests all use them. docs/design/record.md gives the reasoning.
 package epoch
 
 import "slices"

@@ -3,6 +3,7 @@ package geometry_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"baton/internal/core/fault"
@@ -21,7 +22,12 @@ func sizes(from, to float64, n int) []int64 {
 
 func plan(t *testing.T, listing, content int64) geometry.Geometry {
 	t.Helper()
-	g, err := geometry.Plan(listing, content)
+	return planAmong(t, 0, listing, content)
+}
+
+func planAmong(t *testing.T, volunteers int, listing, content int64) geometry.Geometry {
+	t.Helper()
+	g, err := geometry.PlanAmong(volunteers, listing, content)
 	if err == nil {
 		err = g.Validate()
 	}
@@ -32,8 +38,11 @@ func plan(t *testing.T, listing, content int64) geometry.Geometry {
 }
 
 func TestEveryByteIsInOnePiece(t *testing.T) {
+	var plans []geometry.Geometry
 	for _, content := range append(sizes(1, 40e9, 150), 0) {
-		g := plan(t, 1+content/1000, content)
+		plans = append(plans, plan(t, 1+content/1000, content), planAmong(t, 2000, 1+content/1000, content))
+	}
+	for _, g := range slices.Compact(plans) {
 		next, seen := map[bool]int64{}, map[[2]int]bool{}
 		for index := range g.Rows() * g.Data {
 			lot, row := g.Locate(index)

@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/digest"
 )
 
-// The encoding starts with magic and then the version. docs/formats.md gives
+// The encoding starts with magic and then the version. docs/design/formats.md gives
 // the layout. It is a stream of varints and not CBOR so that a million entries
 // are decoded in one pass, with no second copy of them in memory.
 const (

@@ -28,6 +28,7 @@ type place struct {
 	// These are set only in the first epoch.
 	holder   atomic.Pointer[Holder]
 	gateways atomic.Pointer[signedGateways]
+	web      atomic.Pointer[signedGateways]
 }
 
 // A Holder is where a program keeps its network's file.

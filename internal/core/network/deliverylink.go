@@ -78,6 +78,7 @@ func ParseLink(text string) (DeliveryLink, error) {
 	if err != nil {
 		return DeliveryLink{}, fault.Usage.Errorf("the link names no valid network")
 	}
+	link.Doors = doorsIn(text)
 	return link, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
@@ -31,6 +32,8 @@ type Epoch struct {
 	Spare    identity.ID      `cbor:"6,keyasint,omitzero"` // may sign the next epoch, and nothing else
 	Inviters []Inviter        `cbor:"7,keyasint,omitempty"`
 	Rival    bool             `cbor:"8,keyasint,omitzero"` // another draft with this number was signed before
+	// Format, unless 0, is that of new offers from this epoch on. It is an optional field.
+	Format delivery.Format `cbor:"-"`
 }
 
 // Kind implements [signed.Body].
@@ -76,7 +79,7 @@ func (n *Network) Root() identity.ID { return cmp.Or(n.body.Root, n.ID) }
 func (n *Network) Spare() identity.ID { return n.body.Spare }
 
 // CheckKnown reports whether this program knows all fields of the epoch, so that its [Network.Draft] would drop none.
-func (n *Network) CheckKnown() error { return signed.CheckKnown(n.cert.Epoch) }
+func (n *Network) CheckKnown() error { return CheckKnownEpoch(n.cert.Epoch) }
 
 // Draft returns a next epoch that changes nothing, for the root key to edit and sign.
 func (n *Network) Draft() Epoch {
@@ -99,6 +102,7 @@ func (n *Network) OpenDraft(m signed.Message) (Epoch, error) {
 	case author != n.Root() && author != n.Spare():
 		return Epoch{}, fault.Integrity.Errorf("epoch %d is signed by neither the network's root key nor its spare", draft.Number)
 	}
+	draft.Format = formatIn(m)
 	if err := n.CheckDraft(draft); err != nil {
 		return Epoch{}, fault.Integrity.Errorf("epoch %d: %s", draft.Number, err.Error())
 	}
@@ -150,6 +154,7 @@ func (n *Network) then(cert EpochCertificate) (*Network, error) {
 func (n *Network) successor(body Epoch, cert EpochCertificate) *Network {
 	next := n.withoutChain()
 	next.Records, next.Faulty, next.Epoch = body.Records, body.Faulty, body.Number
+	next.Format = max(n.Format, body.Format)
 	next.previous, next.body, next.cert = n, body, cert
 	return next
 }
@@ -158,6 +163,6 @@ func (n *Network) successor(body Epoch, cert EpochCertificate) *Network {
 func (n *Network) withoutChain() *Network {
 	return &Network{
 		ID: n.ID, Name: n.Name, Records: n.Records, Faulty: n.Faulty, Private: n.Private, IPv6Only: n.IPv6Only,
-		TimeScale: n.TimeScale, Timers: n.Timers, Epoch: n.Epoch,
+		TimeScale: n.TimeScale, Timers: n.Timers, Epoch: n.Epoch, Format: n.Format,
 	}
 }

@@ -34,6 +34,8 @@ type file struct {
 	Draft  []byte   `json:"draft,omitempty"`
 	// Gateways is a signed [GatewayList]. Released programs skip it.
 	Gateways []byte `json:"gateways,omitempty"`
+	// Web is a signed [WebList], which they skip too.
+	Web []byte `json:"web,omitempty"`
 }
 
 // DefaultFaulty returns the most record nodes, out of n, that may lie.
@@ -64,8 +66,10 @@ func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
 		}
 	}
 	n, err := parsed.assemble(certs)
-	if err == nil && parsed.Gateways != nil {
-		err = n.parseGateways(parsed.Gateways)
+	for _, list := range [][]byte{parsed.Gateways, parsed.Web} {
+		if err == nil && list != nil {
+			err = n.parseGateways(list)
+		}
 	}
 	if err != nil || parsed.Draft == nil {
 		return n, nil, err
@@ -114,14 +118,20 @@ func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
 	if draft != nil {
 		f.Draft = codec.Encode(draft)
 	}
-	if list := n.knownGateways(); list.message != nil && list.Epoch <= n.Epoch {
-		f.Gateways = codec.Encode(list.message)
-	}
+	f.Gateways, f.Web = n.knownGateways().encodedIn(n.Epoch), n.knownWeb().encodedIn(n.Epoch)
 	data, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {
 		panic(err) // every field can be encoded
 	}
 	return append(data, '\n')
+}
+
+// encodedIn returns nil unless a file that ends with the given epoch can have the list.
+func (l *signedGateways) encodedIn(last epoch.Number) []byte {
+	if l.message == nil || l.Epoch > last {
+		return nil
+	}
+	return codec.Encode(l.message)
 }
 
 // A chained is the network's file in the form in which an invite carries it.

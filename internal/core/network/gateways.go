@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
@@ -44,8 +45,10 @@ func (l GatewayList) follows(other GatewayList) bool {
 	return cmp.Or(cmp.Compare(l.Epoch, other.Epoch), cmp.Compare(l.Serial, other.Serial)) > 0
 }
 
+// A signedGateways is a [GatewayList], or a [WebList] with its page.
 type signedGateways struct {
 	GatewayList
+	page    string
 	message *signed.Message
 }
 
@@ -59,9 +62,10 @@ func (n *Network) Gateways() []Gateway { return n.knownGateways().Gateways }
 // SignedGateways returns the latest [GatewayList] that is known, or nil.
 func (n *Network) SignedGateways() *signed.Message { return n.knownGateways().message }
 
-// IsGateway reports whether id is one of [Network.Gateways].
+// IsGateway reports whether id is one of [Network.Gateways] or [Network.WebGateways].
 func (n *Network) IsGateway(id identity.ID) bool {
-	return slices.ContainsFunc(n.Gateways(), func(g Gateway) bool { return g.ID == id })
+	is := func(g Gateway) bool { return g.ID == id }
+	return slices.ContainsFunc(n.Gateways(), is) || slices.ContainsFunc(n.WebGateways(), is)
 }
 
 // NextGateways returns a list that follows the known one. Its serial is at least now,
@@ -75,11 +79,15 @@ func (n *Network) CheckGateways(gateways []Gateway) error {
 	if len(gateways) > MaxGateways {
 		return fault.Usage.Errorf("a network has at most %d gateways", MaxGateways)
 	}
+	return checkListed(gateways, func(addr string) error { return cmp.Or(CheckGatewayAddr(addr), n.CheckAddr(addr)) })
+}
+
+func checkListed(gateways []Gateway, checkAddr func(string) error) error {
 	for i, g := range gateways {
 		if slices.ContainsFunc(gateways[:i], func(other Gateway) bool { return other.ID == g.ID || other.Addr == g.Addr }) {
 			return fault.Usage.Errorf("gateway %s at %.80q: its key or address is listed twice", g.ID.Short(), g.Addr)
 		}
-		if err := cmp.Or(CheckGatewayAddr(g.Addr), n.CheckAddr(g.Addr), CheckLabel("region", g.Region), CheckLabel("volunteer", g.Volunteer)); err != nil {
+		if err := cmp.Or(checkAddr(g.Addr), CheckLabel("region", g.Region), CheckLabel("volunteer", g.Volunteer)); err != nil {
 			return err
 		}
 	}
@@ -106,13 +114,15 @@ func (n *Network) TakePresentGateways(m *signed.Message) error {
 	return n.TakeGateways(m)
 }
 
-// TakeGateways adopts the list in m if it is later than the known one. The list is signed, so it may come from
-// anyone. m may be nil. It is safe for concurrent use.
+// TakeGateways adopts the [GatewayList] or [WebList] in m if it is later than the known one. The list is signed,
+// so it may come from anyone. m may be nil. It is safe for concurrent use.
 func (n *Network) TakeGateways(m *signed.Message) error {
-	if known := n.SignedGateways(); m == nil || known != nil && known.Hash() == m.Hash() {
+	if m == nil {
+		return nil
+	} else if known := n.listOf(m.Kind).Load(); known != nil && known.message.Hash() == m.Hash() {
 		return nil
 	}
-	list, err := signed.Open[GatewayList](*m, n.ID)
+	list, err := n.openGateways(m)
 	if err != nil {
 		return err
 	}
@@ -121,10 +131,34 @@ func (n *Network) TakeGateways(m *signed.Message) error {
 		return err
 	} else if m.Author.ID() != signedIn.Root() {
 		return fault.Integrity.Errorf("the list of gateways is not signed by the network's root key")
-	} else if err := n.CheckGateways(list.Gateways); err != nil {
+	} else if err := n.checkList(list); err != nil {
 		return fault.Integrity.Errorf("the list of gateways: %s", err.Error())
 	}
-	return n.keepGateways(&signedGateways{list, m})
+	return n.keepGateways(list)
+}
+
+// listOf returns where the latest list of a kind is kept.
+func (n *Network) listOf(kind signed.Kind) *atomic.Pointer[signedGateways] {
+	if kind == (WebList{}).Kind() {
+		return &n.First().web
+	}
+	return &n.First().gateways
+}
+
+func (n *Network) openGateways(m *signed.Message) (*signedGateways, error) {
+	if m.Kind == (WebList{}).Kind() {
+		web, err := signed.Open[WebList](*m, n.ID)
+		return &signedGateways{GatewayList{web.Epoch, web.Serial, web.Gateways}, web.Page, m}, err
+	}
+	list, err := signed.Open[GatewayList](*m, n.ID)
+	return &signedGateways{GatewayList: list, message: m}, err
+}
+
+func (n *Network) checkList(list *signedGateways) error {
+	if list.message.Kind == (WebList{}).Kind() {
+		return n.CheckWeb(list.Gateways, list.page)
+	}
+	return n.CheckGateways(list.Gateways)
 }
 
 // keepGateways stores a list. It holds the last epoch's lock, since the file that it stores could otherwise
@@ -135,14 +169,15 @@ func (n *Network) keepGateways(list *signedGateways) error {
 	if next := n.next.Load(); next != nil {
 		return next.keepGateways(list)
 	}
-	first, before := n.First(), n.knownGateways()
-	if !list.follows(before.GatewayList) {
+	kept := n.listOf(list.message.Kind)
+	before := kept.Load()
+	if !list.follows(cmp.Or(before, new(signedGateways)).GatewayList) {
 		return nil
 	}
-	first.gateways.Store(list)
-	if h := first.holder.Load(); h != nil {
+	kept.Store(list)
+	if h := n.First().holder.Load(); h != nil {
 		if err := (*h).Keep(n); err != nil {
-			first.gateways.Store(before)
+			kept.Store(before)
 			return err
 		}
 	}
@@ -154,5 +189,5 @@ func (n *Network) Learn(other *Network) error {
 	if err := n.Follow(other.Newest().EpochCertificates(epoch.First)...); err != nil {
 		return err
 	}
-	return n.TakeGateways(other.SignedGateways())
+	return cmp.Or(n.TakeGateways(other.SignedGateways()), n.TakeGateways(other.SignedWeb()))
 }

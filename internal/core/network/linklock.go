@@ -76,5 +76,9 @@ func UnlockLink(text, passphrase string) (string, error) {
 	if err != nil {
 		return "", errWrongPassphrase
 	}
-	return linkForm.write(shortLink, codec.Encode(plain)), nil
+	unlocked := linkForm.write(shortLink, codec.Encode(plain))
+	if doors := doorsIn(text); doors != nil {
+		return withDoors(doors, unlocked), nil
+	}
+	return unlocked, nil
 }

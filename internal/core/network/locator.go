@@ -18,7 +18,9 @@ type FileHash [20]byte
 
 // FileHash returns that of n's file. Links carry it, so it must never change.
 func (n *Network) FileHash() FileHash {
-	sum := digest.Sum("network file", codec.Encode(n.First()))
+	first := n.First().withoutChain()
+	first.Format = 0 // a program that drops this field must still find the network, to be told to upgrade
+	sum := digest.Sum("network file", codec.Encode(first))
 	return FileHash(sum[:])
 }
 
@@ -26,6 +28,7 @@ func (n *Network) FileHash() FileHash {
 type Locator struct {
 	File  FileHash
 	Addrs []string // where that file may be had, from whoever answers
+	Doors []string // the same for a browser; see [Network.BrowserLink]
 }
 
 const (
@@ -66,7 +69,7 @@ func (n *Network) Locate(relays []Peer) Locator {
 			addrs = addrs[:min(len(addrs), 1)]
 		}
 		for _, addr := range addrs {
-			longer := Locator{l.File, append(slices.Clip(l.Addrs), addr)}
+			longer := Locator{File: l.File, Addrs: append(slices.Clip(l.Addrs), addr)}
 			if _, _, err := SplitAddr(addr); err == nil && len(longer.pack()) <= maxLocatorBytes {
 				l = longer
 			}

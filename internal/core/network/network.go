@@ -5,6 +5,7 @@ package network
 import (
 	"slices"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 )
@@ -18,7 +19,7 @@ type Peer struct {
 
 // A Network is a network in one of its epochs. Its fields don't change while a
 // program runs: a later epoch is another Network, which [Network.Newest] finds.
-// Only Records, Faulty and Epoch differ between them.
+// Only Records, Faulty, Epoch and Format differ between them.
 type Network struct {
 	ID        identity.ID  `json:"id"` // of its first root key
 	Name      string       `json:"name"`
@@ -29,6 +30,8 @@ type Network struct {
 	TimeScale int          `json:"time_scale"`
 	Timers    Timers       `json:"timers"` // already divided by TimeScale
 	Epoch     epoch.Number `json:"-"`
+	// Format is that of new offers, or 0 in a network that began before format 3; see [Network.Offers].
+	Format delivery.Format `json:"offer_format,omitempty"`
 
 	place
 }

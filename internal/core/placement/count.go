@@ -24,6 +24,7 @@ type Copy struct {
 	State        State
 	Stray        bool // see [Counter.Stray]
 	OutboundOnly bool
+	Confined     bool // it is in a region outside which the lot is to get a copy; only keepers ask for that
 }
 
 // A Count is what one lot has. Each figure counts a volunteer once.
@@ -35,15 +36,20 @@ type Count struct {
 	// Unreached says that some copies count, but that all copies which are not leaving are on outbound-only relays. A
 	// reachable stray is enough to clear it, since a lot's window may have no open port.
 	Unreached bool
+	// Confined says that some copies count, but that all which are not leaving are [Copy.Confined].
+	Confined bool
 }
 
 // Missing returns how many more copies the lot needs. One of them must be reachable.
 func (n Count) Missing(copies int) int {
-	if n.Unreached {
+	if n.Unreached || n.Confined {
 		return max(copies-n.Copies, 1)
 	}
 	return max(copies-n.Copies, 0)
 }
+
+// OnlyConfined reports whether the lot lacks nothing but a copy in another region.
+func (n Count) OnlyConfined(copies int) bool { return n.Confined && !n.Unreached && n.Copies >= copies }
 
 // Endangered reports whether the lot lacks sure sources, and one more loss leaves none.
 func (n Count) Endangered(copies int) bool { return n.Sure <= 1 && n.Sure < copies }
@@ -97,6 +103,7 @@ func (t *Tallies) Set(lot int, copies []Copy) {
 	}
 	n.Copies = len(counted)
 	n.Unreached = len(counted) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.OutboundOnly })
+	n.Confined = len(counted) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.Confined })
 	t.load(t.counted[lot], counted, -1)
 	t.load(counted, t.counted[lot], 1)
 	t.counts[lot], t.counted[lot] = n, append(t.counted[lot][:0], counted...)

@@ -50,7 +50,7 @@ func TestAFewBoastsDoNotMakeTheOthersSlow(t *testing.T) {
 func TestAPackageForACrowdLiesOnMoreRelays(t *testing.T) {
 	r, g := network(1000, func(int, *roster.Relay) {}), plan(t, 3e9)
 	used := func(recipients int) int {
-		holders, err := placeAll(placement.New(placement.ForUpload(g, 3, recipients), r, seeded(1)), g, 3)
+		holders, err := placeAll(placement.New(placement.ForUpload(g, 3, recipients, r), r, seeded(1)), g, 3)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -95,7 +95,7 @@ func TestThePoolFollowsTheRecipientsAndWhatTheyFetch(t *testing.T) {
 		bytes            int64
 		recipients, pool int
 	}{{6e12, 1, 261}, {6e12, 20, 320}, {6e12, 40, 640}, {6e12, 1000, 768}, {50e9, 40, 640}, {5e9, 40, 320}} {
-		if pool := placement.ForUpload(plan(t, c.bytes), 3, c.recipients).Spread; pool != c.pool {
+		if pool := placement.ForUpload(plan(t, c.bytes), 3, c.recipients, network(2000, nil)).Spread; pool != c.pool {
 			t.Errorf("%d bytes for %d recipients get a pool of %d, not %d", c.bytes, c.recipients, pool, c.pool)
 		}
 	}
@@ -112,7 +112,7 @@ func TestAWidePoolGivesColludersNoMoreThanTheUsualOne(t *testing.T) {
 	})
 	theirCopies := func(recipients int) (copies int) {
 		for seed := range uint64(4) {
-			placer := placement.New(placement.ForUpload(g, 3, recipients), r, seeded(seed))
+			placer := placement.New(placement.ForUpload(g, 3, recipients, r), r, seeded(seed))
 			holders, err := placeAll(placer, g, 3)
 			if err != nil || placer.Share() > g.Parity {
 				t.Fatalf("%v; a volunteer may have %d lots of a stripe", err, placer.Share())

@@ -24,10 +24,6 @@ const (
 	assumedUplink = 12_500_000
 	// A declared uplink is cut to this, 100 Gbit/s, so that sums over a roster can't overflow.
 	mostUplink = 12_500_000_000
-	// mostSpread keeps a clean roll call within minutes at 5% churn an hour.
-	mostSpread = 384
-	// mostCrowdSpread is for large packages, whose senders hardly notice a roll call in two turns.
-	mostCrowdSpread = 2 * mostSpread
 )
 
 // Uplink returns the bytes a second that r is taken to send.
@@ -62,34 +58,6 @@ func Room(r *roster.Relay) int64 { return RoomFor(r, MeanLife) }
 func RoomFor(r *roster.Relay, life time.Duration) int64 {
 	used := r.Capacity - min(max(r.Free, 0), r.Capacity)
 	return max(0, UsableFor(r, life)-used)
-}
-
-// HandoffSpread returns how many relays an upload should use. Each costs the user
-// handshakes, and may be the one that holds up the handoff. So a package of one
-// stripe puts two lots on each, which leaves it as safe as a 6 TB one. From 13
-// stripes on, each copy in a stripe can have its own relay.
-func HandoffSpread(g geometry.Geometry, copies int) int {
-	const fullWidth = 70
-	sixteenths := min(7+g.Stripes(), 20)
-	return min(max(g.Width()*sixteenths/16, min(g.Width(), fullWidth/2))*copies, mostSpread)
-}
-
-// ForUpload returns the [Config] of a send to the given number of recipients. They may all fetch at once, so a
-// package for a crowd is spread over more relays than its handoff needs, and over more reachable relays.
-func ForUpload(g geometry.Geometry, copies, recipients int) Config {
-	const (
-		// relaysEach is the number of relays for each recipient, whose downlink is assumed to equal a few relays'
-		// spare uplink. Twice as many leave room for other crowds, but the sender can't keep connections to them
-		// all.
-		relaysEach = 8
-		// The bytes that a further relay must serve to be worth the sender's handshake, and to be worth taking turns
-		// on the sender's connections.
-		bytesForAHandshake, bytesForTurns = 256 << 20, 2 << 30
-	)
-	relays, served := int64(recipients)*relaysEach, int64(recipients)*g.ContentBytes
-	wanted := int(max(min(relays, served/bytesForAHandshake, mostSpread), min(2*relays, served/bytesForTurns, mostCrowdSpread)))
-	spread := HandoffSpread(g, copies)
-	return Config{Geometry: g, Copies: copies, Spread: max(spread, wanted), Crowd: wanted > spread}
 }
 
 // Feasible reports whether r has enough volunteers for the copies, and enough with an

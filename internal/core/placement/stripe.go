@@ -20,6 +20,8 @@ var keySeed = maphash.MakeSeed()
 
 func nameKey(name string) key { return key(maphash.String(keySeed, name)) }
 
+func regionKey(r *roster.Relay) uint32 { return uint32(nameKey(r.Region)) }
+
 func idKey(id *identity.ID) key { return key(maphash.Bytes(keySeed, id[:])) }
 
 // A Holder is what placement knows of a relay that has a copy.
@@ -32,7 +34,7 @@ type Holder struct {
 
 // HolderOf returns r as a holder.
 func HolderOf(r *roster.Relay) Holder {
-	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region)), reachOf(r), r.Away}
+	return Holder{idKey(&r.ID), nameKey(r.Volunteer), regionKey(r), reachOf(r), r.Away}
 }
 
 // A holding is one copy of a lot.

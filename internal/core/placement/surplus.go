@@ -42,6 +42,9 @@ type Witness struct {
 	StripeLots int
 }
 
+// A Rule returns those of others whose copies of lot let own's go, or nil.
+type Rule func(lot int, own Witness, others []Witness) []Witness
+
 // Before reports whether w's copy of lot is kept in preference to other's: placed copies first, and then by rank.
 func (c *Counter) Before(lot int, w, other Witness) bool {
 	if w.Placed != other.Placed {
@@ -55,12 +58,18 @@ func (c *Counter) Before(lot int, w, other Witness) bool {
 // They are of k other volunteers, count, are within their shares, and come [Counter.Before] own.
 // That order is the same on every roster, so the first k are never
 // surplus, even when all ask at once. One of them is reachable, and in each of own's hours one of them works.
+// They are not all in one other region, unless own is shed: so the best copy outside any one region stays.
 // Nothing of format 1 is surplus.
 //
 // That alone is no licence to delete. The relay has them prove the lot, withdraws its copy, and
 // has them prove it again before it deletes, since a holder can lose its placement and so its place.
-func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witness) {
-	if c.Unplaced || len(others) < c.Copies {
+func (c *Counter) Surplus(lot int, own Witness, others []Witness) []Witness {
+	return c.outranked(lot, c.Copies, own, others)
+}
+
+// outranked is [Counter.Surplus] with so many copies for k.
+func (c *Counter) outranked(lot, copies int, own Witness, others []Witness) (enough []Witness) {
+	if c.Unplaced || len(others) < copies {
 		return nil
 	}
 	alone := ^own.Relay.Away // the hours in which only own works
@@ -73,10 +82,10 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
 				continue
 			}
-			if len(enough) == c.Copies-1 && alone&w.Relay.Away != 0 {
+			if len(enough) == copies-1 && (alone&w.Relay.Away != 0 || !own.Sheds && Spreads(own.Relay, append(relaysOf(enough), w.Relay))) {
 				continue
 			}
-			if enough, alone = append(enough, w), alone&w.Relay.Away; len(enough) == c.Copies {
+			if enough, alone = append(enough, w), alone&w.Relay.Away; len(enough) == copies {
 				return enough
 			}
 		}
@@ -85,4 +94,11 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 		}
 	}
 	return nil
+}
+
+func relaysOf(witnesses []Witness) (relays []*roster.Relay) {
+	for _, w := range witnesses {
+		relays = append(relays, w.Relay)
+	}
+	return relays
 }

@@ -20,6 +20,7 @@ const mostHolders = 4
 // another prove the lot, judge on any roster, and crash. One that has deleted it may get it again.
 type trimming struct {
 	copies  int
+	least   int            // the copies that must stay
 	relays  []roster.Relay // by rank
 	rosters []*Counter     // with none of them in the window, the first, the first two, and so on
 	forgets int            // this holder may lose its placement in a crash; -1 for none
@@ -52,9 +53,9 @@ func newTrimming(copies, holders, forgets int) *trimming {
 		name := fmt.Sprint(i)
 		all[i] = roster.Relay{ID: identity.ID{byte(i)}, Addr: "relay:1", Volunteer: name, RankKey: roster.NameRankKey(name)}
 	}
-	order := (&ranking{}).order(0)
+	order := nthOrder(delivery.ID{}, 0)
 	slices.SortFunc(all, func(a, b roster.Relay) int { return cmp.Compare(order.score(b.RankWord()), order.score(a.RankWord())) })
-	m := &trimming{copies: copies, relays: all[Window:], forgets: forgets}
+	m := &trimming{copies: copies, least: copies, relays: all[Window:], forgets: forgets}
 	for inWindow := range holders + 1 {
 		m.rosters = append(m.rosters, NewCounter(terms, roster.New(slices.Clone(all[inWindow:]))))
 	}
@@ -118,7 +119,7 @@ func (m *trimming) explore() (states, leastStored, leastClaimed int) {
 		seen[s], queue = true, append(queue, s)
 	}
 	leastStored, leastClaimed = mostHolders, mostHolders
-	for ; len(queue) > 0 && leastStored >= m.copies; queue = queue[1:] {
+	for ; len(queue) > 0 && leastStored >= m.least; queue = queue[1:] {
 		s := queue[0]
 		leastStored, leastClaimed = min(leastStored, m.volunteers(s, aside)), min(leastClaimed, m.volunteers(s, claimed))
 		for i := range m.relays {
@@ -174,6 +175,31 @@ func TestTrimmingLeavesKCopies(t *testing.T) {
 				t.Errorf("at worst %d volunteers have the lot and %d claim it", stored, claims)
 			}
 		})
+	}
+}
+
+// The best copy outside a region has only copies inside it before itself, so it stays whatever the others do.
+func TestTrimmingLeavesTwoRegions(t *testing.T) {
+	for outside := 1; outside < 1<<mostHolders-1; outside++ {
+		for _, copies := range []int{2, 3} {
+			m := newTrimming(copies, mostHolders, -1)
+			for i := range m.relays {
+				m.relays[i].Region = fmt.Sprint(outside >> i & 1)
+			}
+			for placed := range 1 << mostHolders {
+				var s trimState
+				left := map[string]int{}
+				for i := range m.relays {
+					s[i] = holderState{placed: placed>>i&1 > 0, heard: (1<<mostHolders - 1) &^ (1 << i), heardPlace: uint8(placed)}
+					if !m.surplus(i, s[i]) {
+						left[m.relays[i].Region]++
+					}
+				}
+				if len(left) < 2 || left["0"]+left["1"] > copies+1 {
+					t.Fatalf("%d copies, regions %04b, placed %04b: %v stay", copies, outside, placed, left)
+				}
+			}
+		}
 	}
 }
 

@@ -16,6 +16,15 @@ import (
 // parts the folders of every path there, and no file's name can hold one.
 func Text(s string) string { return escape(s, runtime.GOOS == "windows") }
 
+// Argument returns s in quotes, for a hint that is pasted into a shell. Double quotes work in every shell, but
+// most shells expand some characters in them, so text with those gets single quotes.
+func Argument(s string) string {
+	if strings.ContainsAny(s, "$`!\"") {
+		return "'" + strings.ReplaceAll(escape(s, true), "'", `'\''`) + "'"
+	}
+	return `"` + Text(s) + `"`
+}
+
 // Plain reports whether s has no backslash and nothing else to escape. All systems agree on that.
 func Plain(s string) bool { return escape(s, false) == s }
 

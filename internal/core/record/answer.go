@@ -60,12 +60,12 @@ type SignedView struct {
 // VerifyProof checks what [Record.Proof] wrote, with no call to anyone. Its
 // errors are of class [fault.Integrity].
 func VerifyProof(data []byte, net *network.Network) (*Record, error) {
-	body, headed := bytes.CutPrefix(data, proofHeader(statement.Format2))
-	if !headed {
-		body, headed = bytes.CutPrefix(data, proofHeader(statement.Format1))
+	body, headed := data, false
+	for format := statement.Format1; format <= delivery.NewestFormat && !headed; format++ {
+		body, headed = bytes.CutPrefix(data, proofHeader(format))
 	}
 	if !headed || len(data) > MaxProofBytes {
-		return nil, fault.Integrity.Errorf("not a proof of format 1 or 2")
+		return nil, fault.Integrity.Errorf("not a proof of format 1 to %d", delivery.NewestFormat)
 	}
 	answer, err := codec.Decode[Answer](body)
 	if err != nil || !bytes.Equal(codec.Encode(answer), body) {

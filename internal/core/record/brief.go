@@ -10,6 +10,10 @@ import (
 // which are most of a large record, and all but the earliest timestamps. The result gives the same [Record], apart
 // from its count of statements.
 func (s *Set) Brief() ([]Entry, digest.Hash) {
+	return entriesIn(s.brief()), digestOf(hashesIn(s.brief()))
+}
+
+func (s *Set) briefItems() (brief []*item) {
 	latest, furthest := map[identity.ID]*item{}, map[identity.ID]*item{}
 	step := func(it *item) int { return it.body.(statement.Progress).Step }
 	for _, it := range s.items() {
@@ -28,14 +32,12 @@ func (s *Set) Brief() ([]Entry, digest.Hash) {
 			}
 		}
 	}
-	var entries []Entry
-	var hashes []digest.Hash
 	for _, it := range s.items() {
 		if it.kind() != kindProgress && it.kind() != kindTimestamp || dating[it] || it == latest[it.author] || it == furthest[it.author] {
-			entries, hashes = append(entries, it.Entry), append(hashes, it.hash)
+			brief = append(brief, it)
 		}
 	}
-	return entries, digestOf(hashes)
+	return brief
 }
 
 // Lacking returns those of entries that are not among held.

@@ -66,9 +66,8 @@ func standIn(invite network.Serial) identity.ID {
 	return identity.ID(digest.Sum("voided invite", invite[:]))
 }
 
-// DeadCancel returns the stand-in for a deputy's cancellation of one delivery. She has only one possible statement for
-// that, and its votes stay valid. So once it is known to lack a quorum, the member removes the stand-in as it would a
-// deputy, and no node votes for that statement again.
+// DeadCancel returns the stand-in that commit f6dab36 removed as it would a deputy, to say that her cancellation of one
+// delivery lacks a quorum. It is only read.
 func DeadCancel(deputy identity.ID, id delivery.ID) identity.ID {
 	return identity.ID(digest.Sum("dead cancel", deputy[:], id[:]))
 }
@@ -131,4 +130,14 @@ func (d Deputation) TurnsSince(appointed time.Time) (turns []Turn) {
 		}
 	}
 	return turns
+}
+
+// Unsettled reports whether d is a removal whose deputy may still hold the votes for an edit. She can't be named again
+// until it is settled.
+func (d Deputation) Unsettled() bool { return d.Removed && !d.Settled && d.EverNamed() }
+
+// EndedCancel reports whether a removal since an appointment has been settled. The deputy has only one possible
+// statement to cancel that delivery, and votes stay valid. So from then on no node votes for it, or heeds its own vote.
+func (d Deputation) EndedCancel(appointed time.Time) bool {
+	return d.Removed && d.Settled || len(d.TurnsSince(appointed)) > 1
 }

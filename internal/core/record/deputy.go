@@ -3,12 +3,12 @@ package record
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 )
 
@@ -24,6 +24,7 @@ type Deputy struct {
 	statement.Recipient
 	Member string       // the name under which the network admitted her, or ""
 	From   network.Name // the sender's name
+	Since  time.Time    // the date of her latest appointment
 }
 
 // HasKey reports whether hash names one of the keys that are wrapped for d.
@@ -52,6 +53,9 @@ func (r *Record) ShownToDeputy(reader identity.ID) bool {
 // Appointed reports whether s has an appointment of id.
 func (s *Set) Appointed(id identity.ID) bool { return s.outline.deputies[id] }
 
+// Deputy is like [Record.Deputy].
+func (s *Set) Deputy(id identity.ID) (Deputy, bool) { return s.frame().blank.Deputy(id) }
+
 // Deputies returns all whom s appoints.
 func (s *Set) Deputies() []Deputy { return s.frame().blank.Deputies }
 
@@ -59,8 +63,11 @@ func (s *Set) Deputies() []Deputy { return s.frame().blank.Deputies }
 func (s *Set) OnlyAppointed(id identity.ID) bool { return s.Appointed(id) && !s.outline.named[id] }
 
 func (r *Record) appoint(b statement.Appointment) {
-	if r.SenderName = b.From.Text; !r.Appointed(b.Deputy.ID) {
-		r.Deputies = append(r.Deputies, Deputy{b.Deputy, nameIn(b.Member), b.From})
+	r.SenderName = b.From.Text
+	if at := slices.IndexFunc(r.Deputies, func(d Deputy) bool { return d.ID == b.Deputy.ID }); at >= 0 {
+		r.Deputies[at].Since = latest(r.Deputies[at].Since, Claimed(b.Time))
+	} else {
+		r.Deputies = append(r.Deputies, Deputy{b.Deputy, nameIn(b.Member), b.From, Claimed(b.Time)})
 	}
 }
 
@@ -102,14 +109,4 @@ func (s *Set) withAppointments(items []*item) []*item {
 		}
 	}
 	return all
-}
-
-// By returns the unsettled edits that author has signed, in the order of their numbers.
-func (u Unsettled) By(author identity.ID) (edits []signed.Message) {
-	for _, it := range slices.SortedFunc(slices.Values(u.open), compareItems) {
-		if it.author == author {
-			edits = append(edits, it.Statement)
-		}
-	}
-	return edits
 }

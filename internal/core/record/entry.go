@@ -1,5 +1,5 @@
 // Package record holds the rules of a delivery's record: which statements belong in it, what state they give, how
-// a record node votes, when data may be deleted, and what makes a proof. docs/record.md gives the reasoning.
+// a record node votes, when data may be deleted, and what makes a proof. docs/design/record.md gives the reasoning.
 //
 // An [Entry] is a signed statement with its votes, and a [Set] holds the verified entries of one delivery. A
 // [Record] is the state that is computed from a set. A [ReplicaState] is a set together with one record node's

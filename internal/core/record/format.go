@@ -21,7 +21,7 @@ func (s *Set) checkFormat(it *item) error {
 	case statement.Version:
 		allowed = !old && fitsOffer(b, s.admitted.Geometry)
 	case statement.Revoke:
-		allowed = old || len(b.Revoked) == 1
+		allowed = (old || len(b.Revoked) == 1) && (b.Meant == statement.Meant{} || s.admitted.Format >= statement.Format3)
 	case statement.Complete:
 		allowed = old || b.Time == 0
 	}

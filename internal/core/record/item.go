@@ -121,7 +121,7 @@ func (it *item) describe() (part []byte, ok bool) {
 	switch b := it.body.(type) {
 	case statement.Offer:
 		it.delivery = delivery.ID(it.hash)
-		return only, b.Format == statement.Format1 || b.Format == statement.Format2
+		return only, b.Format >= statement.Format1 && b.Format <= delivery.NewestFormat
 	case statement.Recipients:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 		return only, withinLimits(b)

@@ -101,11 +101,15 @@ func checkRound(claim, lock *item, bids []*item, caller identity.ID) error {
 	switch {
 	case ahead, lock != nil && (lock.owner != claim.owner || lock.seq > claim.seq), !claim.isBid() && (lock == nil || lock.seq != claim.seq):
 		return ErrOutbid
+	case lock != nil && isBrowsers(lock) != isBrowsers(claim): // whoever finishes a claim must not change that
+		return ErrOutbid
 	case lock == nil && caller != claim.owner:
 		return fault.Integrity.Errorf("nobody may claim a link for another")
 	}
 	return nil
 }
+
+func isBrowsers(claim *item) bool { return claim.body.(statement.LinkClaim).Browser }
 
 func (rs ReplicaState) claimed(m signed.Message) (*item, error) {
 	if m.Kind != kindLinkClaim {

@@ -282,3 +282,30 @@ func TestModelFindsTheLimit(t *testing.T) {
 		}
 	}
 }
+
+// A removal is asked of one quorum, whose honest nodes show their votes and vote no more. The nodes outside it may vote at
+// any time, and the liars vote for everything and show nothing. The model tries every such network.
+func TestNoEditThatARemovalRulesOutGetsAQuorum(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{5, 7} {
+		s := newScene(nodes, statement.Offer{})
+		size, edit := s.Net.Size(), s.Revoke(s.bob)
+		named, ruledOut := 0, 0
+		for liars := range size.Faulty + 1 { // in the quorum
+			for voters := range size.Quorum() - liars + 1 {
+				shown := make([][]signed.Message, size.Quorum())
+				for i := range voters {
+					shown[i] = []signed.Message{edit, edit}
+				}
+				if len(record.MayHaveVotes(size, shown)) > 0 {
+					named++
+				} else if ruledOut++; voters+liars+nodes-size.Quorum() >= size.Quorum() {
+					t.Errorf("%d nodes: an edit is ruled out, with %d honest votes and %d liars in the quorum", nodes, voters, liars)
+				}
+			}
+		}
+		if named == 0 || ruledOut == 0 {
+			t.Errorf("%d nodes: %d are named, and %d ruled out", nodes, named, ruledOut)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (r *Record) foldOwners(items []*item) {
 	for _, it := range items {
 		claim, ok := it.body.(statement.LinkClaim)
 		if at, named := r.index[it.author]; ok && claim.Final && named && r.Recipients[at].Link != "" && r.Recipients[at].Owner == (identity.ID{}) {
-			r.Recipients[at].Owner, r.Recipients[at].Member = it.owner, nameIn(claim.Member)
+			r.Recipients[at].Owner, r.Recipients[at].Member, r.Recipients[at].Browser = it.owner, nameIn(claim.Member), claim.Browser
 		}
 	}
 	r.signers = make(map[identity.ID][]int, len(r.Recipients))

@@ -64,14 +64,17 @@ func (r *Reading) sliceOf(union *Set) identity.ID {
 func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry) error {
 	hashes := hashesOf(entries)
 	held := make(map[digest.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		held[hash] = true
+	}
+	next := r.startingWith(held)
 	var fresh []Entry
 	for i, hash := range hashes {
-		held[hash] = true
-		if _, known := r.verified[hash]; !known {
+		if _, known := next.verified[hash]; !known {
 			fresh = append(fresh, entries[i])
 		}
 	}
-	err := r.add(fresh, func(union *Set) error {
+	err := next.add(fresh, func(union *Set) error {
 		due := View{Delivery: union.id, Nonce: r.nonce, Digest: digestOf(hashes), Epoch: union.net.Epoch}
 		if len(entries) > 0 {
 			due = due.as(r.sliceOf(union), view)
@@ -84,8 +87,23 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	if err != nil {
 		return err
 	}
-	r.views = append(r.views, heldView{view, held})
+	r.union, r.verified, r.views = next.union, next.verified, append(r.views, heldView{view, held})
 	return nil
+}
+
+// startingWith returns the reading to which a view is added. If the first view holds all of a large trusted set, that
+// is a reading which starts from the set, so that only the rest need be parsed.
+func (r *Reading) startingWith(held map[digest.Hash]bool) *Reading {
+	if r.union.Len() > 0 || !r.trusted.Large() || r.trusted.net != r.union.net ||
+		slices.ContainsFunc(r.trusted.items(), func(it *item) bool { return !held[it.hash] }) {
+		return r
+	}
+	next := *r
+	next.union, next.verified = r.trusted, make(map[digest.Hash]Entry, len(held))
+	for _, it := range r.trusted.items() {
+		next.verified[it.hash] = it.Entry
+	}
+	return &next
 }
 
 // add adds fresh to the union, unless check rejects the result.

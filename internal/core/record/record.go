@@ -84,12 +84,13 @@ type Record struct {
 	answer      *Answer
 	signers     map[identity.ID][]int // for which recipients each key signs
 	revoked     map[int][]identity.ID // the keys of the revocations at each Seq
+	meanings    map[int][]meaning     // what those say of their keys' houses
 	revokedWhen map[int]time.Time     // their dates
 	edited      time.Time             // the last naming or revocation after the handoff, by the sender's clock
 	granted     time.Duration         // see [Record.Period]
 	termsSum    digest.Hash           // of the amendments that set a period, in their order
 	idle        map[digest.Hash]bool  // whether each of those only repeats the terms before it
-	marks       map[identity.ID]bool  // see [Record.MarkRestated]
+	marks       map[identity.ID]bool  // see restatement.go
 	census      census
 	lapsed      bool // see [ending]
 	timedOut    bool // see [ending]
@@ -107,12 +108,16 @@ type Recipient struct {
 	Team, Link string        // the sender's name for its team, or for the link that it is
 	Owner      identity.ID   // of a link, once it is used
 	Lapse      time.Duration // of a link; see [Record.LinkLapses]
+	Page       string        // where a browser may use the link, or ""
+	Browser    bool          // the link's owner is a browser
 
 	LenderTicket identity.Signature // see [statement.Recipients]
 
 	State     RecipientState
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
+	Finished  bool // its latest progress is the last report of a download that has all that it asked for
+	Paused    bool // its latest progress says that the download waits in a queue
 	Revoked   bool // set even if the recipient is complete
 	Overruled bool // it is revoked only because a removal has undone its naming, which bars nobody
 	RevokedAt int  // Seq of the first revocation that holds, or 0
@@ -219,7 +224,7 @@ func (r *Record) foldSender(it *item, restated restatements) {
 				heldFrom = r.Recipients[at].heldFrom
 			}
 			r.Recipients[at] = Recipient{
-				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse, LenderTicket: b.LenderTicket,
+				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse, Page: b.Page, LenderTicket: b.LenderTicket,
 				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), first: first, AddedBy: r.deputyBehind(it),
 				chosenAt: restated.chosenAt(it, named.ID), heldFrom: heldFrom,
 			}
@@ -265,7 +270,8 @@ func (r *Recipient) fold(it *item) {
 		}
 	case statement.Progress:
 		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
-		r.advanced = true
+		r.advanced, r.Paused = true, b.Paused()
+		_, r.Finished, _ = b.Download()
 	case statement.Failed:
 		state, r.NextSeq, r.Failure = Failed, b.Seq+1, b.Reason()
 	case statement.Complete:
@@ -309,6 +315,7 @@ func (r *Record) foldRevocation(it *item, decides bool) {
 			continue
 		}
 		line := &r.Recipients[at]
+		r.noteMeaning(it, line)
 		if !line.Revoked { // a revocation that is repeated keeps its date
 			line.revoke(cmp.Or(date, line.issued))
 			line.RevokedAt, line.RevokedBy, line.Overruled = it.seq, r.deputyBehind(it), !decides
@@ -329,7 +336,7 @@ func (r *Record) noteEdit(at int64) {
 func (r *Record) RevokedAlone(key identity.ID) bool {
 	line, named := r.Line(key)
 	for seq, keys := range r.revoked {
-		if named && line.heldFrom <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
+		if named && line.heldFrom <= seq && slices.Contains(keys, key) && r.OnePerson(keys) && !r.meansTeam(seq) {
 			return true
 		}
 	}

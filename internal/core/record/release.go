@@ -113,7 +113,7 @@ func (rs ReplicaState) Lapse(now time.Duration) ReplicaState {
 	for _, p := range rs.Open {
 		if it, err := parse(Entry{Statement: p.Statement}); err == nil && lapses(p) {
 			lapsed[it.kind()] += it.cost()
-			if isEdit(it.kind()) {
+			if IsEdit(it.kind()) {
 				rs.Forsaken = append(slices.Clip(rs.Forsaken), p)
 			}
 		}

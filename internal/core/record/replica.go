@@ -39,7 +39,8 @@ type Notes struct {
 	Settled time.Duration // when the node last learned who must sign, or who has
 	Amended time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry
 	Termed  time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry or keep period
-	Fetched time.Duration `cbor:",omitempty"` // when the node last learned of a download's progress
+	Fetched time.Duration `cbor:",omitempty"` // when the node last learned of progress that none of Leases stands for
+	Leases  []Lease       `cbor:",omitempty"`
 	Revoked time.Duration `cbor:",omitempty"` // when the node last learned of a revocation
 	Overdue []digest.Hash `cbor:",omitempty"` // the promises that the node learned of after its vote to release, or its expiry
 	// Lapsed is how much of each budget is used by proposals that the node no longer waits for. The votes for them
@@ -101,12 +102,12 @@ func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 				rs.Amended = now
 			}
 		case kindProgress:
-			rs = rs.renewed(it.author, now)
+			rs = rs.reported(it, now)
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for the link too
 			if old.rival(it) == nil && !it.isBid() {
 				rs.Settled = now
 			}
-			if it.kind() == kindLinkClaim { // its owner's progress may have come first
+			if it.kind() == kindLinkClaim && slices.ContainsFunc(old.own.group(groupOf(it.owner)), isProgress) { // its owner's progress has come first
 				rs = rs.renewed(it.owner, now)
 			}
 		}
@@ -214,10 +215,11 @@ func (rs ReplicaState) proposed(m signed.Message) (*item, error) {
 
 // parseForVote refuses the optional fields that a reader would skip, since a node votes only for what it understands.
 func parseForVote(m signed.Message) (*item, error) {
-	if err := signed.CheckKnown(m); err != nil {
-		return nil, err
+	it, err := parse(Entry{Statement: m})
+	if err != nil {
+		return nil, cmp.Or(signed.CheckKnown(m), err)
 	}
-	return parse(Entry{Statement: m})
+	return it, signed.CheckTaken(m, it.body)
 }
 
 // known returns the outline's statements, and then the open ones.

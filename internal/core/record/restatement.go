@@ -6,36 +6,21 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
-	"baton/internal/core/signed"
-	"baton/internal/core/statement"
 )
 
-// A restatement repeats what is in effect, to outrank a removed deputy's unfinished edit. It counts like any statement
-// for who has access and which terms hold. But it decides nothing: whoever asks when, how or whether
-// somebody was added or revoked, or a term was set, gets the answer from before it.
+// This file only reads what the `deputy remove` of commit f6dab36 wrote. A restatement repeats what was in effect, to
+// outrank a removed deputy's unfinished edit. It counts like any statement for who has access and which terms hold.
+// But it decides nothing: whoever asks when, how or whether somebody was added or revoked, or a term was set, gets
+// the answer from before it.
+//
+// A mark is the sender's revocation of an id that is nobody's key. One of [restatementID] says that a statement is a
+// restatement. One of [Record.termsWith] says that an amendment changed nothing, if it follows exactly those before it.
 
-// markSeq is the Seq of a send's own namings, which no revocation of a person has. Commit 9f0f77b would count a
-// mark as one more person in such a revocation.
+// markSeq is the Seq of a send's own namings, which no revocation of a person has.
 const markSeq = 1
-
-// MarkRestated returns the statement by which the sender says that m is a restatement. It revokes an id that is nobody's
-// key, so the record nodes and the readers of commit 9f0f77b accept it. No slice has it.
-func (r *Record) MarkRestated(m signed.Message) statement.Revoke {
-	return r.mark(restatementID(m.Hash()))
-}
-
-// MarkIdle is like [Record.MarkRestated], and says that the amendment m changes nothing if it follows exactly r's
-// amendments. If an overruled one gets onto the record, the mark no longer fits, and m shows as what undid it.
-func (r *Record) MarkIdle(m signed.Message) statement.Revoke {
-	return r.mark(identity.ID(r.termsWith(m.Hash())))
-}
 
 func (r *Record) termsWith(amendment digest.Hash) digest.Hash {
 	return digest.Sum("terms so far", r.termsSum[:], amendment[:])
-}
-
-func (r *Record) mark(id identity.ID) statement.Revoke {
-	return statement.Revoke{Delivery: r.ID, Seq: markSeq, Revoked: []identity.ID{id}}
 }
 
 func (r *Record) isMark(it *item) bool {

@@ -36,6 +36,7 @@ type Set struct {
 	receipts   table // the receipts that are also in own, by their hashes
 
 	items func() []*item // in the order of compareItems
+	brief func() []*item // those of them that [Set.Brief] has
 	tally atomic.Pointer[tally]
 }
 
@@ -52,6 +53,7 @@ func (s *Set) draft() *Set {
 		outline: s.outline, own: s.own, timestamps: s.timestamps, receipts: s.receipts,
 	}
 	d.items = sync.OnceValue(func() []*item { return d.since(&Set{outline: &outline{}}) })
+	d.brief = sync.OnceValue(d.briefItems)
 	d.tally.Store(s.tally.Load())
 	return d
 }
@@ -300,10 +302,12 @@ func (s *Set) Len() int { return s.outline.size + s.own.size + s.timestamps.size
 func (s *Set) Bytes() int { return s.bytes }
 
 // Entries returns the entries, each after those that it depends on.
-func (s *Set) Entries() []Entry {
-	entries := make([]Entry, 0, s.Len())
-	for _, it := range s.items() {
-		entries = append(entries, it.Entry)
+func (s *Set) Entries() []Entry { return entriesIn(s.items()) }
+
+func entriesIn(items []*item) []Entry {
+	entries := make([]Entry, len(items))
+	for i, it := range items {
+		entries[i] = it.Entry
 	}
 	return entries
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,17 +10,40 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Vacancy returns an id that is nobody's key. Its revocation, at the Seq after one that leaves a team or a link
-// with nobody, says that only those people were meant. Commit 9f0f77b would count it as a person if it had the
-// same Seq.
+// Vacancy returns an id that is nobody's key. Before format 3, its revocation stands for [statement.Meant.OnlyPeople]
+// in those of the Seq before. Commit 9f0f77b would count it as a person if it had the same Seq.
 func Vacancy(team string) identity.ID { return identity.ID(digest.Sum("vacancy", []byte(team))) }
 
-// WholeTeam returns an id that is nobody's key. It is revoked with a single member, at the same Seq, if the team is
-// meant. That member is then not [Record.RevokedAlone], for commit 9f0f77b too.
+// WholeTeam returns an id that is nobody's key. Before format 3, its revocation stands for [statement.Meant.WholeTeam]
+// in those of the same Seq. Their member is then not [Record.RevokedAlone], for commit 9f0f77b too.
 func WholeTeam(team string) identity.ID { return identity.ID(digest.Sum("whole team", []byte(team))) }
 
+// A meaning is what a revocation says of a link's or a team's house.
+type meaning struct {
+	house string
+	statement.Meant
+}
+
+func (r *Record) noteMeaning(revocation *item, line *Recipient) {
+	if meant := revocation.body.(statement.Revoke).Meant; meant != (statement.Meant{}) {
+		if r.meanings == nil {
+			r.meanings = map[int][]meaning{}
+		}
+		r.meanings[revocation.seq] = append(r.meanings[revocation.seq], meaning{cmp.Or(line.Link, line.Team), meant})
+	}
+}
+
+func (r *Record) meansTeam(seq int) bool {
+	return slices.ContainsFunc(r.meanings[seq], func(m meaning) bool { return m.WholeTeam })
+}
+
+func (r *Record) meansOnlyPeople(seq int, house string) bool {
+	return slices.ContainsFunc(r.meanings[seq], func(m meaning) bool { return m.OnlyPeople && m.house == house }) ||
+		slices.Contains(r.revoked[seq+1], Vacancy(house))
+}
+
 // TeamRevoked returns the Seq and the date of the latest revocation of a team itself: one that has left it with
-// nobody, and has no [Vacancy]. The Seq is 0 if there is none. It needs the whole record.
+// nobody, and has not meant only its people. The Seq is 0 if there is none. It needs the whole record.
 func (r *Record) TeamRevoked(team string) (last int, _ time.Time) {
 	members, emptied := map[identity.ID]bool{}, 0
 	for _, line := range r.Recipients {
@@ -43,7 +67,7 @@ func (r *Record) LinkRevoked(link Recipient) (last int, _ time.Time) {
 
 func (r *Record) houseRevoked(house string, members map[identity.ID]bool, emptied int) (last int, _ time.Time) {
 	for seq, keys := range r.revoked {
-		if seq >= emptied && slices.ContainsFunc(keys, func(key identity.ID) bool { return members[key] }) && !slices.Contains(r.revoked[seq+1], Vacancy(house)) {
+		if seq >= emptied && slices.ContainsFunc(keys, func(key identity.ID) bool { return members[key] }) && !r.meansOnlyPeople(seq, house) {
 			last = max(last, seq)
 		}
 	}

@@ -86,7 +86,7 @@ func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
 		"a teammate's":                      {teamed, now + lease, statement.Delivered},
 		"a teammate's who is then revoked":  {teamed.Merge(s.after(s.Revoke(s.carol)), now).Merge(s.after(s.NameAs(s.carol, team), s.Revoke(s.carol), s.Progress(s.carol, 2, 8)), now+1), now + lease, statement.Delivered},
 		"a signer's, by a link":             {twice, now + lease, statement.Delivered},
-		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Verified: s.Root})), 2*now), 2*now + lease, statement.Delivered},
+		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Mark: s.Root})), 2*now), 2*now + lease, statement.Delivered},
 		"one that an earlier release ends":  {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now + lease, statement.Delivered},
 		"one learned with its receipt":      {s.replicaState(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now + lease, statement.Delivered},
 		"a receipt with no progress":        {s.replicaState(s.after(s.Complete(s.bob)), now), now, statement.Delivered},

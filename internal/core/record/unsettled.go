@@ -10,15 +10,15 @@ import (
 	"baton/internal/core/statement"
 )
 
-// isEdit reports whether statements of a kind can undo each other.
-func isEdit(kind signed.Kind) bool {
+// IsEdit reports whether statements of a kind can undo each other.
+func IsEdit(kind signed.Kind) bool {
 	return kind == kindRecipients || kind == kindRevoke || kind == kindTerms || kind == kindAmendment || kind == kindCancellation
 }
 
 // Unsettled returns the edits for which the node may have voted, and which it has not seen take effect.
 func (rs ReplicaState) Unsettled() (edits []signed.Message) {
 	for _, p := range slices.Concat(rs.Open, rs.Forsaken) {
-		if isEdit(p.Statement.Kind) && !rs.Set.closes(p) {
+		if IsEdit(p.Statement.Kind) && !rs.Set.closes(p) {
 			edits = append(edits, p.Statement)
 		}
 	}
@@ -33,6 +33,7 @@ type Unsettled struct {
 	named, revoked map[identity.ID]int   // the highest Seq on record
 	expires, keep  int                   // the highest Seq on record that sets each term
 	namings        map[identity.ID]*item // each key's naming that counts
+	sendHasNamed   bool                  // the send's own namings, whose Seq is the lowest, are on record
 }
 
 // Unsettled keeps those of the nodes' proposals that the sender has signed, and that s lacks.
@@ -40,7 +41,7 @@ func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
 	u := Unsettled{next: s.head().NextSeq, named: map[identity.ID]int{}, revoked: map[identity.ID]int{}, namings: map[identity.ID]*item{}}
 	seen := map[digest.Hash]bool{}
 	for _, m := range proposals {
-		if !isEdit(m.Kind) || seen[m.Hash()] {
+		if !IsEdit(m.Kind) || seen[m.Hash()] {
 			continue
 		}
 		if it, err := (ReplicaState{Set: s}).proposed(m); err == nil && !s.holds(it) {
@@ -48,6 +49,7 @@ func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
 		}
 	}
 	for it := range s.outline.all() {
+		u.sendHasNamed = u.sendHasNamed || it.kind() == kindRecipients && it.seq == 1
 		last := u.named
 		if it.kind() == kindRevoke {
 			last = u.revoked
@@ -95,8 +97,16 @@ func (u Unsettled) NextSeq(except ...signed.Message) int {
 }
 
 // MayCancel reports whether the delivery may yet be cancelled. Nothing outranks that.
-func (u Unsettled) MayCancel() bool {
-	return slices.ContainsFunc(u.open, func(it *item) bool { return it.kind() == kindCancellation })
+func (u Unsettled) MayCancel() bool { return len(u.Cancellers()) > 0 }
+
+// Cancellers returns the authors of u's cancellations.
+func (u Unsettled) Cancellers() (authors []identity.ID) {
+	for _, it := range u.open {
+		if it.kind() == kindCancellation {
+			authors = append(authors, it.author)
+		}
+	}
+	return authors
 }
 
 // Cancelling reports whether the node may have voted for a cancellation that it has not seen take effect.
@@ -107,8 +117,12 @@ func (rs ReplicaState) Cancelling() bool {
 // MayName reports whether a key that is revoked, or was never named, may yet be named.
 func (u Unsettled) MayName(id identity.ID) bool { return u.has(kindRecipients, id, u.revoked[id]+1) }
 
-// MayRevoke reports whether a key's latest naming may yet be revoked.
-func (u Unsettled) MayRevoke(id identity.ID) bool { return u.has(kindRevoke, id, u.named[id]) }
+// MayUndo reports whether a key's latest naming may yet be revoked, or replaced by another.
+func (u Unsettled) MayUndo(id identity.ID) bool {
+	return u.has(kindRevoke, id, u.named[id]) || u.stands(id) && u.has(kindRecipients, id, u.named[id])
+}
+
+func (u Unsettled) stands(id identity.ID) bool { return u.named[id] > u.revoked[id] }
 
 // MayMove reports whether id may yet be named for a team other than team. An empty team means none.
 func (u Unsettled) MayMove(id identity.ID, team string) bool {

@@ -58,10 +58,11 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	return b
 }
 
-// SeemsLost reports whether this keeper is one that reports losses, and knows too few holders of some stripe.
+// SeemsLost reports whether this keeper is one that reports losses, and knows too few holders of some stripe. It
+// is false while many listed relays are silent: they may hold anything, and asking all relays would add to their load.
 func (d *Duty) SeemsLost(now time.Time) bool {
 	d.reassess(now)
-	return d.Keeping() && d.self < Reporters && d.lost() > 0
+	return d.Keeping() && d.self < Reporters && d.lost() > 0 && d.silent() == nil
 }
 
 // verdict judges the delivery, and does not treat silence as evidence of a loss. A relay that does not answer may
@@ -100,7 +101,7 @@ func (d *Duty) remnantsMaySave() bool {
 }
 
 // eachOverdue visits the short lots whose repair is overdue. It leaves out lots that are being uploaded, that wait
-// for a holder's reboot, that have enough copies counting strays, or that are lost.
+// for a holder's reboot, that have enough copies counting strays or in one region, or that are lost.
 func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placement.Count)) {
 	for _, s := range d.troubled {
 		if s.young {
@@ -109,7 +110,7 @@ func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placemen
 		for _, l := range s.short {
 			count := s.Counts[d.cfg.Geometry.Column(l.lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
-			if !inGrace && !l.housed && !l.seemsWhole && (count.Sources > 0 || s.Lost == 0) {
+			if !inGrace && !l.housed && !l.seemsWhole && !count.OnlyConfined(d.cfg.Copies) && (count.Sources > 0 || s.Lost == 0) {
 				visit(l, count)
 			}
 		}
@@ -147,12 +148,4 @@ func (d *Duty) lost() (lots int) {
 		}
 	}
 	return lots
-}
-
-// ahead returns how many keepers come before this one for a short lot.
-func (d *Duty) ahead(l *shortage) int {
-	if l.ranked != d.ranked {
-		l.ahead, l.ranked = Turn(d.cfg.Delivery, l.lot, d.keepers, &d.keepers[d.self]), d.ranked
-	}
-	return l.ahead
 }

@@ -36,7 +36,7 @@ func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnes
 			named = Union(slices.Clone(named), holders)
 		}
 	}
-	share := placement.Share(c.Geometry, c.Copies, c.Roster.Within(c.Holders))
+	share := placement.Share(c.Geometry, c.Copies, c.Among(c.Roster))
 	return slices.DeleteFunc(slices.Clone(named), func(peer network.Peer) bool { return peer.ID == c.Self || held[volunteer(peer)] > share })
 }
 
@@ -48,9 +48,19 @@ func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool)
 	self, listed := c.Roster.Get(c.Self)
 	n := counter.CountStripe(g.Stripe(c.Lot), proved)[g.Column(c.Lot)]
 	if n.Missing(c.Copies) == 0 || listed && !c.Placed && !counter.Lacks(c.Lot, n, &self) {
-		return false, true
+		frees := listed && counter.Frees(c.Lot, &self, c.holders(proved))
+		return frees, !frees || silent == 0
 	}
 	return true, silent == 0 || n.Anywhere+silent < c.Copies
+}
+
+func (c Census) holders(proved []placement.Holding) (relays []*roster.Relay) {
+	for i := range proved {
+		if proved[i].Lots.Has(c.Lot) {
+			relays = append(relays, &proved[i].Relay)
+		}
+	}
+	return relays
 }
 
 // Union appends to a the peers of b that it lacks, up to [wire.MaxPeers].

@@ -68,7 +68,7 @@ func TestChecksStayWithinTheirShareOfSlowLinksAndNeverStop(t *testing.T) {
 			t.Errorf("the checks of %d such deliveries take %.1f%% of the uplink", deliveries, 100*share)
 		}
 		for pair, at := range w.auditedAt {
-			if pair[0].duty.Keeping() && w.now.Sub(at) > time.Hour {
+			if pair[0].duty.Keeping() && !pair[0].duty.standsBy() && w.now.Sub(at) > time.Hour {
 				t.Fatalf("with %d duties a keeper has not audited a holder for %s", duties, w.now.Sub(at))
 			}
 		}
@@ -84,7 +84,28 @@ func TestATinyDeliveryIsOnlyAudited(t *testing.T) {
 	w.run(time.Hour)
 	w.probes = 0
 	w.run(10 * w.policy.Audit)
-	if pairs := roster.KeeperCount * len(w.relays); w.probes > 11*pairs {
+	if pairs := roster.FirstKeepers*len(w.relays) + samples*(roster.KeeperCount-roster.FirstKeepers); w.probes > 12*pairs {
 		t.Errorf("%d probes for ten audits of each of %d pairs", w.probes, pairs)
+	}
+}
+
+func TestAHolderOfFewBytesIsAskedForADownloadInEveryThirdAudit(t *testing.T) {
+	tiny, err := geometry.Plan(100, 1000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for g, want := range map[geometry.Geometry]int{tiny: 3, stripes(1): 9} {
+		w := newWorld(t, 12, g, 6).handOff()
+		d, r, downloads := w.keepers()[0].duty, w.holdersOf(0)[0], 0
+		for range 9 {
+			w.now = w.now.Add(w.policy.Audit)
+			p := d.probe(d.contacts[r.ID], w.now)
+			if d.Answered(p, Answer{Record: r.record()}, w.now); p.Fetch && len(p.Audit) > 0 {
+				downloads++
+			}
+		}
+		if downloads != want {
+			t.Errorf("%d of nine audits had a download, want %d", downloads, want)
+		}
 	}
 }

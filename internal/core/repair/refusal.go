@@ -28,6 +28,7 @@ func (d *Duty) Refused(id identity.ID, now time.Time) bool {
 		}
 	}
 	d.touchAll(c)
+	d.watch(c, now)
 	return true
 }
 

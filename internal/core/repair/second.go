@@ -8,10 +8,10 @@ import (
 	"baton/internal/core/identity"
 )
 
-// silent returns the contacts that are down although the roster lists them, if they are at least a quarter of all
+// silent returns the contacts that are down although the roster lists them, if they are at least an eighth of all
 // contacts. It is then probably the keeper that is cut off.
 func (d *Duty) silent() []*contact {
-	least := max(leastSuspicious, len(d.contacts)/4)
+	least := max(leastSuspicious, len(d.contacts)/8)
 	if len(d.down) < least {
 		return nil
 	}
@@ -41,7 +41,7 @@ func (d *Duty) NeedsSeconding(now time.Time) bool {
 	return now.Sub(d.ownLine.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
 }
 
-// Seconded takes the holders that each other keeper named in answer to a lookup of all lots. A keeper that is
+// Seconded takes the holders that each of [Duty.Workers] named in answer to a lookup of all lots. A keeper that is
 // partly cut off counts the holders that most answers name, for one [Policy.Young] or until the roster drops them.
 // It never names them itself, so that an unverified claim can't circulate.
 func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {

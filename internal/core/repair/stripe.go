@@ -23,18 +23,20 @@ import (
 // A Gap is a lot for which copies are to be ordered.
 type Gap struct {
 	Lot        int
-	Missing    int  // copies to order, beyond those on their way
-	Homeless   int  // how many of those are worth making even as strays
-	Sources    int  // volunteers to copy it from; with none it is rebuilt from its stripe
-	Sure       int  // the sources that are not strays
-	Endangered bool // see [placement.Count.Endangered]; or it is Deserted
-	Deserted   bool // all its holders are leaving, so it has no copy that stays
-	Leaving    bool // a draining holder explains it
-	MayWait    bool // it may wait out the grace for a holder that is away
+	Missing    int             // copies to order, beyond those on their way
+	Homeless   int             // how many of those are worth making even as strays
+	Sources    int             // volunteers to copy it from; with none it is rebuilt from its stripe
+	Sure       int             // the sources that are not strays
+	Endangered bool            // see [placement.Count.Endangered]; or it is Deserted
+	Deserted   bool            // all its holders are leaving, so it has no copy that stays
+	Leaving    bool            // a draining holder explains it
+	Expected   placement.Count // once the copies that are on their way have arrived
+	Confined   bool            // see [placement.Count.OnlyConfined]
+	MayWait    bool            // it may wait out the grace for a holder that is away
 }
 
-// isRoutine reports whether the gap needs a copy rather than a rebuild, and its lot is not endangered.
-func (g *Gap) isRoutine() bool { return !g.Endangered && g.Sources > 0 }
+// isRoutine reports whether the gap needs a copy rather than a rebuild, and its lot is short but not endangered.
+func (g *Gap) isRoutine() bool { return !g.Endangered && g.Sources > 0 && !g.Confined }
 
 // An Assessment is the health of one stripe.
 type Assessment struct {
@@ -100,6 +102,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		gap := Gap{
 			Lot: g.Lot(stripe, column), Missing: expected[column].Missing(want), Sources: held.Sources, Sure: held.Sure,
 			Endangered: held.Endangered(copies) || deserted, Deserted: deserted, Leaving: v.states[column][placement.Leaving],
+			Confined: held.OnlyConfined(copies), Expected: expected[column],
 		}
 		if held.Sources > 0 {
 			want = copies
@@ -109,7 +112,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 			gap.Homeless = max(gap.Homeless, 1)
 		}
 		// A drain needs all its lots whole at once. If they waited, under steady churn some always would be waiting.
-		gap.MayWait = !gap.Endangered && !gap.Leaving && held.Copies == copies-1 && v.states[column][placement.Away]
+		gap.MayWait = !gap.Endangered && !gap.Leaving && (held.Copies == copies-1 || gap.Confined) && v.states[column][placement.Away]
 		if gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
 		}

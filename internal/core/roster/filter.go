@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 )
@@ -93,7 +94,12 @@ const mostParts = 64
 
 type parts struct {
 	mu    sync.Mutex
-	known map[string]*Roster
+	known map[partKey]*Roster
+}
+
+type partKey struct {
+	filter string
+	format delivery.Format
 }
 
 // Within returns the relays that f allows.
@@ -101,14 +107,25 @@ func (r *Roster) Within(f Filter) *Roster {
 	if f.IsZero() {
 		return r
 	}
+	return r.part(partKey{filter: f.Key()}, f.Allows)
+}
+
+// part returns the relays that are in. It remembers them under key.
+func (r *Roster) part(key partKey, in func(*Relay) bool) *Roster {
 	r.parts.mu.Lock()
 	defer r.parts.mu.Unlock()
-	key := f.Key()
 	if r.parts.known[key] == nil {
 		if r.parts.known == nil || len(r.parts.known) == mostParts {
-			r.parts.known = map[string]*Roster{}
+			r.parts.known = map[partKey]*Roster{}
 		}
-		r.parts.known[key] = sorted(slices.DeleteFunc(slices.Clone(r.relays), func(relay Relay) bool { return !f.Allows(&relay) }))
+		part := r
+		for i := range r.relays {
+			if !in(&r.relays[i]) {
+				part = sorted(slices.DeleteFunc(slices.Clone(r.relays), func(relay Relay) bool { return !in(&relay) })).WithShortage(r.shortage)
+				break
+			}
+		}
+		r.parts.known[key] = part
 	}
 	return r.parts.known[key]
 }

@@ -42,12 +42,14 @@ type SavedLedger struct {
 	Changes []change
 
 	Withheld Withheld `cbor:",omitempty"` // of Relays
+	Outdated Outdated `cbor:",omitempty"` // likewise
 }
 
 // NewLedger goes on from saved, which may be zero, under a new epoch. Followers
 // that had seen no more than was saved still get deltas.
 func NewLedger(epoch Epoch, saved SavedLedger) *Ledger {
 	saved.Withheld.Fill(saved.Relays)
+	saved.Outdated.Fill(saved.Relays)
 	return &Ledger{
 		view: New(saved.Relays).View(), changes: saved.Changes,
 		at: Cursor{Epoch: epoch, Version: saved.At.Version}, parent: saved.At,
@@ -57,7 +59,7 @@ func NewLedger(epoch Epoch, saved SavedLedger) *Ledger {
 // Save returns a copy of l.
 func (l *Ledger) Save() SavedLedger {
 	relays := l.view.list()
-	return SavedLedger{At: l.at, Relays: relays, Withheld: WithheldOf(relays), Changes: slices.Clone(l.changes)}
+	return SavedLedger{At: l.at, Relays: relays, Withheld: WithheldOf(relays), Outdated: OutdatedOf(relays), Changes: slices.Clone(l.changes)}
 }
 
 // View returns the current view, which the caller must not change.
@@ -130,7 +132,7 @@ func (l *Ledger) Rewind(from Cursor) Cursor {
 func (l *Ledger) Since(from Cursor) (d Delta, hints []delivery.ID) {
 	if !l.Covers(from) {
 		relays := l.view.list()
-		return Delta{Full: true, Up: relays, Withheld: WithheldOf(relays)}, nil
+		return Delta{Full: true, Up: relays, Withheld: WithheldOf(relays), Outdated: OutdatedOf(relays)}, nil
 	}
 	whole := map[identity.ID]bool{}
 	for _, c := range l.changes[uint64(len(l.changes))-(l.at.Version-from.Version):] {
@@ -150,6 +152,6 @@ func (l *Ledger) Since(from Cursor) (d Delta, hints []delivery.ID) {
 			d.Space = append(d.Space, Space{ID: id, Free: relay.Free})
 		}
 	}
-	d.Withheld = WithheldOf(d.Up)
+	d.Withheld, d.Outdated = WithheldOf(d.Up), OutdatedOf(d.Up)
 	return d, hints
 }

@@ -14,6 +14,18 @@ type Pace struct {
 	Down    time.Duration // silence after which it drops a relay
 }
 
+// Wakes reports whether news ends a held poll. In a larger network, that would be no sooner than polls end anyway.
+func (p Pace) Wakes() bool { return p.Push < p.CheckIn }
+
+// MaxRest bounds [Pace.Rest].
+const MaxRest = 24 * time.Second
+
+// Rest returns the time between a relay's polls where none is held. One may be lost, and the relay stays listed.
+func (p Pace) Rest() time.Duration { return min(p.Down*2/5, MaxRest) }
+
+// Coarse returns how often a record node may walk its whole view. It is 0 in a network so small that this costs little.
+func (p Pace) Coarse() time.Duration { return (p.Push / 4).Truncate(time.Second / 2) }
+
 // MaxCheckIn bounds [Pace.CheckIn].
 const MaxCheckIn = 15 * time.Second
 
@@ -31,8 +43,8 @@ func PaceFor(timers network.Timers, relays int) Pace {
 }
 
 // SpaceMoved reports whether a relay should report its free space again, when it last reported told and now has
-// free. Every relay hears of every report, so reports come in steps, which shrink as the relay fills. Once the
-// free space has stopped changing (resting), a small network can afford a finer step.
+// free. Every relay hears of every report, so reports come in steps, which shrink as the relay fills. Once its
+// lots have changed and stopped changing (resting), a small network can afford a finer step.
 func SpaceMoved(told, free, capacity int64, relays int, resting bool) bool {
 	const largeNetwork = 256
 	step := max(min(capacity/16, told/4), capacity/256)

@@ -5,13 +5,10 @@ package roster
 import (
 	"slices"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 )
-
-// A Boot is random, and new at each start of a relay. Only what a relay signed
-// under its current one counts.
-type Boot [8]byte
 
 // A Relay is one entry of the roster.
 type Relay struct {
@@ -34,6 +31,9 @@ type Relay struct {
 	// Withheld is space that the volunteer gave beyond Capacity, but that the disk or the monthly limit does not
 	// allow just now. It is sent in a [Withheld].
 	Withheld int64 `cbor:"-"`
+	// OnlyUpTo is the newest format that its program knows, or 0 unless the record nodes know a newer one. It is
+	// sent in an [Outdated].
+	OnlyUpTo delivery.Format `cbor:"-"`
 }
 
 // Counts reports whether r's copies count. A relay whose copies don't still
@@ -50,6 +50,7 @@ type Roster struct {
 	index  map[identity.ID]int
 	// contested says that the merge left out a relay in favour of another with the same invite.
 	contested  bool
+	shortage   Shortage
 	volunteers lazyVolunteers
 	parts      parts
 	changes    lastChanges

@@ -33,6 +33,7 @@ type Delta struct {
 	Space codec.List[Space]       `cbor:",omitempty"` // relays of which only Free changed
 
 	Withheld Withheld `cbor:",omitempty"` // of Up
+	Outdated Outdated `cbor:",omitempty"` // likewise
 }
 
 // A Space is a relay's new free space.
@@ -70,6 +71,7 @@ func (v View) Apply(d Delta) error {
 		delete(v, id)
 	}
 	d.Withheld.Fill(d.Up)
+	d.Outdated.Fill(d.Up)
 	for _, relay := range d.Up {
 		v[relay.ID] = relay
 		if len(v) > MaxRelays || len(relay.Volunteer)+len(relay.Region)+len(relay.Addr) > maxEntryText {
@@ -119,7 +121,7 @@ func (v View) Since(base *Roster) Delta {
 			d.Gone = append(d.Gone, old.ID)
 		}
 	}
-	d.Withheld = WithheldOf(d.Up)
+	d.Withheld, d.Outdated = WithheldOf(d.Up), OutdatedOf(d.Up)
 	return d
 }
 

@@ -13,8 +13,9 @@ import (
 
 // A Crowd is what a relay needs to know of the others to tell its even share.
 type Crowd struct {
-	Volunteers int
-	MedianRoom int64 // a median, so that no few volunteers can move it
+	Volunteers  int
+	MedianRoom  int64 // a median, so that no few volunteers can move it
+	ShortOfRoom bool  // see [roster.Roster.ShortOfRoom]
 }
 
 // CrowdOf counts the volunteers on r that can take lots.
@@ -29,7 +30,7 @@ func CrowdOf(r *roster.Roster) Crowd {
 	if len(rooms) == 0 {
 		return Crowd{}
 	}
-	return Crowd{len(rooms), slices.Sorted(maps.Values(rooms))[(len(rooms)-1)/2]}
+	return Crowd{len(rooms), slices.Sorted(maps.Values(rooms))[(len(rooms)-1)/2], r.ShortOfRoom()}
 }
 
 // An Offer is what a delivery was admitted for.
@@ -48,7 +49,7 @@ const (
 	// An upload uses only some relays. Each takes this many even shares of those.
 	poolSlack = 2
 	// Admission lets a byte of quota pay for this much on relays, however many copies it has.
-	mostPerQuotaByte = 3.5
+	mostPerQuotaByte = 4
 	// An invite's uploads have this much under way at most: a few stripes of each of a few
 	// packages, spread over up to openAmong volunteers.
 	openBytes, openAmong = 1 << 40, 100

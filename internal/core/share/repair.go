@@ -10,6 +10,9 @@ type Repair struct {
 	// Endangered is what the orderer claims, until the relay has counted the holders itself; see [Repair.Recount].
 	Endangered bool
 	InWave     bool // it never goes ahead of a repair that is not in a wave
+	// With, unless nil, is a rebuild of the same orderer whose reading makes this lot too. So this one needs no time of
+	// its own on the downlink, and starts when that does.
+	With *Repair
 
 	taken   time.Time
 	due     time.Time // by when it ends, if its sources keep the downlink half busy

@@ -21,6 +21,10 @@ const (
 // Admission leaves more than that over the whole network.
 const repairSpacePart = 20
 
+// While the network is short of room it admits nothing, and a sender may be making lots again that repair can't.
+// Repair then has only this part to itself.
+const shortRepairSpacePart = 100
+
 // newcomersPart is the part of the senders' slots and rows that is kept for invites which have few.
 const newcomersPart = 8
 
@@ -118,8 +122,12 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 	}
 	// Lots this large fill the disk long before the table.
 	large := bytes >= s.capacity/(MaxLots/4)
+	kept := s.capacity / repairSpacePart
+	if s.crowd.ShortOfRoom {
+		kept = s.capacity / shortRepairSpacePart
+	}
 	switch {
-	case bytes > s.free-s.capacity/repairSpacePart:
+	case bytes > s.free-kept:
 		return fmt.Errorf("%w: a lot needs %d bytes, and what is left is kept for repair", ErrFull, bytes)
 	case has.Lots >= s.crowd.MostLots(o, s.free+has.Bytes):
 		return fmt.Errorf("%w: the relay has its share of this delivery's %d copies", ErrFull, o.Copies)

@@ -39,7 +39,7 @@ func Sign[T Body](key *identity.Key, network identity.ID, body T) Message {
 
 // Attach rebuilds a message whose signature travelled alone.
 func Attach[T Body](author identity.Card, body T, sig identity.Signature) Message {
-	return Message{Version: Version, Kind: body.Kind(), Author: author, Body: codec.Encode(body), Signature: sig}
+	return Message{Version: Version, Kind: body.Kind(), Author: author, Body: append(codec.Encode(body), optionalOf(body)...), Signature: sig}
 }
 
 // Hash names the message. It covers all but the signature.
@@ -65,15 +65,15 @@ func (m Message) Verify(network identity.ID) error {
 }
 
 // Decode returns the body of a message that was verified earlier. It accepts
-// only the canonical encoding, so that a body has one hash. It skips the optional fields of an [Extensible] body.
+// only the canonical encoding, so that a body has one hash. It skips the unknown optional fields of an [Extensible] body.
 func Decode[T Body](m Message) (T, error) {
 	var none T
 	if m.Kind != none.Kind() {
 		return none, fault.Integrity.Errorf("got a %.32q message where a %q was due", m.Kind, none.Kind())
 	}
-	encoded := m.Body
+	encoded, fields := m.Body, Fields(nil)
 	if _, ok := Body(none).(Extensible); ok {
-		encoded = withoutOptional(encoded)
+		encoded, fields = cutOptional(encoded)
 	}
 	body, err := codec.Decode[T](encoded)
 	if err != nil {
@@ -81,6 +81,9 @@ func Decode[T Body](m Message) (T, error) {
 	}
 	if !bytes.Equal(codec.Encode(body), encoded) {
 		return none, fault.Integrity.Errorf("%s: not in canonical form", m.Kind)
+	}
+	if t, takes := any(&body).(taker); takes && fields != nil {
+		t.TakeOptional(fields)
 	}
 	return body, nil
 }

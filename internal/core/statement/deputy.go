@@ -19,7 +19,7 @@ type Deputation struct {
 	// Turns are the latest times at which the deputy was named or removed, in alternation. The last turn gave her
 	// her current state.
 	Turns codec.List[int64] `cbor:"5,keyasint,omitempty"`
-	// Settled says of a removal that the edits which she had begun are on record.
+	// Settled says of a removal that no edit which she had begun can change a delivery.
 	Settled bool `cbor:"6,keyasint,omitzero"`
 }
 

@@ -38,8 +38,8 @@ func OpenOffer(m signed.Message, net *network.Network) (Offer, error) {
 	if err != nil {
 		return Offer{}, err
 	}
-	if offer.Format != Format1 && offer.Format != Format2 {
-		return Offer{}, fault.Integrity.Errorf("an offer of format %d; this program reads formats 1 and 2", offer.Format)
+	if err := offer.checkFormat(); err != nil {
+		return Offer{}, err
 	}
 	if offer.Copies < 1 || offer.Copies > MaxCopies || offer.Expires < 0 || offer.Keep < 0 {
 		return Offer{}, fault.Integrity.Errorf("an offer asks for 1 to %d copies and no negative time", MaxCopies)

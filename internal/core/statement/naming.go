@@ -29,6 +29,8 @@ type Recipients struct {
 	Lapse time.Duration `cbor:"9,keyasint,omitzero"`
 	// LenderTicket is the signature on a [Ticket] for the delivery that a patch borrows from.
 	LenderTicket identity.Signature `cbor:"10,keyasint,omitzero"`
+	// Page is the address of the page on which the signer lets a browser use the link. It is an optional field.
+	Page string `cbor:"-"`
 }
 
 // A Recipient is one entry of [Recipients].
@@ -80,6 +82,8 @@ type LinkClaim struct {
 	Owner    identity.Public     `cbor:"3,keyasint"`          // in full, so that the next delivery needs no link
 	Member   *network.Membership `cbor:"4,keyasint,omitzero"` // the owner's, if it has a name
 	Final    bool                `cbor:"5,keyasint,omitzero"`
+	// Browser is the owner's word that its key is kept by a web page. It is an optional field.
+	Browser bool `cbor:"-"`
 }
 
 // OwnerID returns the id of the home that is to own the link.

@@ -5,21 +5,27 @@ import (
 	"time"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 )
 
-// A Format is the version of the rules that a delivery follows. The offer states it, and it never changes.
-type Format int
+// A Format is a [delivery.Format].
+type Format = delivery.Format
 
-// The formats. No new offer of [Format1] is admitted.
+// The formats.
 const (
-	Format1 Format = 1
-	Format2 Format = 2
+	Format1 = delivery.Format1
+	Format2 = delivery.Format2
+	Format3 = delivery.Format3
 )
+
+// MaxRankings bounds [Offer.Rankings], and so a delivery's holders.
+const MaxRankings = 3
 
 // An Offer opens a delivery, and its hash is the delivery's id. It takes
 // effect with a quorum of votes.
@@ -36,6 +42,24 @@ type Offer struct {
 	Member     network.Membership `cbor:"9,keyasint"`
 	Holders    roster.Filter      `cbor:"10,keyasint,omitzero"`
 	Epoch      Epoch              `cbor:"12,keyasint,omitzero"` // the newest that the sender knew
+	// Rankings is how many rankings of the volunteers each column has, which the stripes use in turn. Before
+	// [Format3] it is 0, and each lot has its own.
+	Rankings int `cbor:"13,keyasint,omitzero"`
+	// Urgent asks the recipients' queues to fetch it first. It is an optional field.
+	Urgent bool `cbor:"-"`
+}
+
+// checkFormat reports whether this program knows o's format, and o keeps to it.
+func (o Offer) checkFormat() error {
+	switch {
+	case o.Format < Format1 || o.Format > delivery.NewestFormat:
+		return fault.Integrity.Errorf("an offer of format %d; this program reads formats 1 to %d", o.Format, delivery.NewestFormat)
+	case o.Format < Format3 && o.Rankings != 0:
+		return fault.Integrity.Errorf("an offer of format %d states no rankings", o.Format)
+	case o.Format >= Format3 && (o.Rankings < 1 || o.Rankings > MaxRankings):
+		return fault.Integrity.Errorf("an offer states 1 to %d rankings for a column, not %d", MaxRankings, o.Rankings)
+	}
+	return nil
 }
 
 // Kind implements [signed.Body].
@@ -69,7 +93,7 @@ func (o Offer) MarshalCBOR() ([]byte, error) {
 	return codec.Encode(offer2(o)), nil
 }
 
-// UnmarshalCBOR decodes an offer of either format.
+// UnmarshalCBOR decodes an offer of any format.
 func (o *Offer) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeEither(data, (*offer2)(o), func(old offer1) offer2 {
 		return offer2{

@@ -26,7 +26,7 @@ type Progress struct {
 	Seq      int // a recipient numbers its progress and failures, from 1
 	Time     int64
 	Step     int
-	Verified digest.Hash // merkle.Subset of the lots verified so far; nothing checks it, and earlier versions put other bytes here
+	Mark     digest.Hash // see [Progress.Download]; earlier versions put other bytes here, and read none
 }
 
 // Failed says that the recipient could not get the package. A later

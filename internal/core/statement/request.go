@@ -128,7 +128,7 @@ func (r Request) CheckSize(bytes int64) error {
 
 // CheckOffer refuses an offer that is too large for the link, or has other terms.
 func (r Request) CheckOffer(o Offer) error {
-	if o.Format != Format2 || o.Copies != r.Copies || o.Expires != r.Expires || o.Keep != r.Keep || o.Holders.Key() != r.Holders.Key() {
+	if o.Format == Format1 || o.Copies != r.Copies || o.Expires != r.Expires || o.Keep != r.Keep || o.Holders.Key() != r.Holders.Key() {
 		return fault.Integrity.Errorf("the offer has other terms than its upload link")
 	} else if err := r.CheckSize(o.Geometry.ContentBytes); err != nil {
 		return fault.Integrity.Errorf("%s", err.Error())

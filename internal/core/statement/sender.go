@@ -7,10 +7,8 @@ package statement
 import (
 	"time"
 
-	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 )
@@ -65,16 +63,6 @@ type Amendment struct {
 	Expires *time.Duration `cbor:"3,keyasint,omitzero"`
 	Keep    *time.Duration `cbor:"4,keyasint,omitzero"`
 	Holders roster.Filter  `cbor:"5,keyasint,omitzero"` // to add to the offer's
-}
-
-// A Revoke undoes the namings of some recipients, in statements up to Seq. In format 2 it lists only one
-// recipient. It also withdraws a [Recipients] on which the vote split.
-type Revoke struct {
-	_        struct{} `cbor:",toarray"`
-	Delivery delivery.ID
-	Seq      int
-	Time     int64
-	Revoked  codec.List[identity.ID]
 }
 
 // A Cancellation ends a delivery of format 2, and withdraws a [Certificate] on which

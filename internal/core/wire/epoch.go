@@ -82,7 +82,12 @@ type NodeState struct {
 	Rescue digest.Hash `cbor:",omitzero"`
 	// KeyErased says that the node has retired, and has erased its key from its disk.
 	KeyErased bool `cbor:",omitempty"`
+	// Format is the newest that the node's program knows. Programs before format 3 state none.
+	Format delivery.Format `cbor:",omitempty"`
 }
+
+// Knows reports whether the node's program knows the format that a draft turns on, if there is any.
+func (s NodeState) Knows(draft network.Epoch) bool { return s.Format >= draft.Format }
 
 // CanHandOver reports whether the next epoch could take the record from a node in this state.
 func (s NodeState) CanHandOver() bool { return s.Stage != "" && s.Trouble == "" && !s.Lacking }

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"cmp"
+
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/signed"
 )
 
@@ -14,9 +17,20 @@ var (
 	RecordPayer = Call[Caller, Payer]{"/v2/record/payer", 128, 128}
 )
 
-// GatewayNews has a signed network.GatewayList, if one is known.
+// GatewayNews has a signed network.GatewayList and a signed network.WebList, if they are known.
 type GatewayNews struct {
 	List *signed.Message `cbor:",omitempty"`
+	Web  *signed.Message `cbor:",omitempty"`
+}
+
+// GatewaysOf returns what n knows.
+func GatewaysOf(n *network.Network) GatewayNews {
+	return GatewayNews{n.SignedGateways(), n.SignedWeb()}
+}
+
+// Give calls take with each list, and returns the first error.
+func (g GatewayNews) Give(take func(*signed.Message) error) error {
+	return cmp.Or(take(g.List), take(g.Web))
 }
 
 // A Caller is a key whose holder has authenticated to a gateway.

@@ -89,6 +89,7 @@ type LookupRequest struct {
 	Ticket     identity.Signature // a recipient's; zero from the sender or a relay
 	Lots       delivery.LotSet
 	Placements bool `cbor:",omitempty"` // also return the placements, which a new keeper and a record node want
+	Summary    bool `cbor:",omitempty"` // also sum up all lots
 }
 
 // A LookupReply is a list of hints. Only the records and placements are signed.
@@ -98,6 +99,7 @@ type LookupReply struct {
 	Repairers  codec.List[identity.ID]       `cbor:"Menders,omitempty"` // relays that are fetching the lots
 	Uploaded   bool                          `cbor:",omitempty"`        // no lot still waits for its first holders
 	Refusers   codec.List[identity.ID]       `cbor:",omitempty"`        // holders about which the keeper has lately had a [Complaint]
+	Summary    *custody.Summary              `cbor:",omitempty"`        // if asked for, and the keeper can give one
 }
 
 // A Complaint names a holder that refuses downloads.

@@ -38,6 +38,7 @@ type LookReply struct {
 	LotRoots   []byte                     `cbor:",omitempty"`
 	Lapses     int64                      `cbor:",omitempty"` // in Unix milliseconds
 	Widenings  codec.List[signed.Message] `cbor:",omitempty"` // which say through which gateways the listing may pass
+	Page       string                     `cbor:",omitempty"` // from the link's naming
 }
 
 // A ListingRequest names a piece by its place in the package.
@@ -60,6 +61,7 @@ var RecordAboutLinks = Call[None, AboutLinks]{"/v2/record/about-links", 16, 1 <<
 // AboutLinks is one node's unverified reply to [RecordAboutLinks].
 type AboutLinks struct {
 	ProgramURL string `cbor:",omitempty"` // where the operator offers the program
+	Pages      bool   `cbor:",omitempty"` // the node votes for links that name a page
 }
 
 // RecordKnowsVersions is answered by the record nodes that accept the statements about versions.

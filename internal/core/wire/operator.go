@@ -27,7 +27,8 @@ type RelayStatus struct {
 	Kept    int `json:"kept"`    // deliveries of which it is a keeper
 	Backlog int `json:"backlog"` // their lots that are short
 
-	Reach ReachStatus `json:"reach"`
+	Reach  ReachStatus  `json:"reach"`
+	Uplink UplinkStatus `json:"uplink"`
 
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
@@ -50,6 +51,14 @@ type RelayStatus struct {
 	MonthBytes   int64 `json:"month_bytes"` // both ways, with the packets' headers
 	MonthlyLimit int64 `json:"monthly_limit"`
 	Carried
+}
+
+// An UplinkStatus has the speeds of a relay's line, in bytes a second.
+type UplinkStatus struct {
+	Declared   int64 `json:"declared"` // 0 if the volunteer has named none
+	Measured   int64 `json:"measured"` // 0 if the relay has not tested it
+	Counted    int64 `json:"counted"`  // by the network: the lower of those, within the relay's limits
+	Overstated bool  `json:"overstated,omitempty"`
 }
 
 // Carried is the bytes of pieces that a relay has served, over all its starts.

@@ -121,14 +121,14 @@ type ReadRequest struct {
 	Brief    bool `cbor:",omitempty"` // a view may be [record.Set.Brief]
 	// Have lists the entries that the caller already has. The view need only name those.
 	Have codec.List[EntryName] `cbor:",omitempty"`
+	// Prior has the [record.Prior.Sums] of a large record that the caller has. The view may leave out the parts that agree.
+	Prior []byte `cbor:",omitempty"`
 	// Share asks the node to send only its [EntryName.Share] of the other entries, if the view is large.
 	Share bool `cbor:",omitempty"`
 	// Check asks the node to read from a quorum before it states the delivery's state with a slice.
 	Check bool `cbor:",omitempty"`
 	// Open asks the node to include a sender's edits that are not yet on record.
 	Open bool `cbor:",omitempty"`
-	// Aside adds to those the cancellations that [record.ReplicaState.SetAside] hides. Commit 9f0f77b does not know it.
-	Aside bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.
 	For identity.ID `cbor:",omitzero"`
 }
@@ -148,6 +148,7 @@ type ViewReply struct {
 	View    signed.Message // record.View
 	Entries codec.List[record.Entry]
 	Named   codec.List[EntryName]      `cbor:",omitempty"` // its other entries, if the request allows that
+	Same    record.PartSet             `cbor:",omitzero"`  // the parts that it leaves out, as they are in the request's Prior
 	Held    time.Duration              `cbor:",omitempty"` // of format 1: see [record.ReplicaState.Held]
 	Open    codec.List[signed.Message] `cbor:",omitempty"` // see [record.ReplicaState.Unsettled]
 }

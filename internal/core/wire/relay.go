@@ -21,6 +21,12 @@ var (
 	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
 	// OrderRepair is called by a keeper or a draining relay. It asks the relay to become a holder of lots that lack copies.
 	OrderRepair = Call[RepairRequest, RepairReply]{"/v2/mend", 1 << 20, 1 << 20}
+	// OrderSpread is [OrderRepair] for lots that have all their copies, but in one region. A relay that would find
+	// such an order needless, and charge the keeper for it, does not know this call.
+	OrderSpread = Call[RepairRequest, RepairReply]{"/v2/spread", 1 << 20, 1 << 20}
+	// AskForRoom is called by a keeper, and names lots with one copy or none for which no relay has room. The relay
+	// promises nothing. If the network stays short of room, it may give up third copies of other lots for them.
+	AskForRoom = Call[RepairRequest, RepairReply]{"/v2/ask-for-room", 1 << 20, 1 << 20}
 )
 
 // The limits of the lists below.

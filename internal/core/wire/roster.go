@@ -22,6 +22,9 @@ var (
 	// Watch asks a record node what changed in its view. It is for members only, and a
 	// relay's is also its sign of life.
 	Watch = Call[WatchRequest, WatchReply]{"/v2/roster/watch", 1 << 10, 24 << 20}
+	// News returns the encoded [roster.News] of a signed [roster.Edition]. Its record node and all relays serve it, to
+	// relays.
+	News = Call[signed.Message, []byte]{"/v2/roster/news", 1 << 10, MaxNewsBytes + 16}
 	// Source returns the IP address from which the call came.
 	Source = Call[None, string]{"/v2/roster/source", 64, 128}
 	// Clock returns a record node's or a relay's time, in Unix milliseconds.
@@ -32,6 +35,9 @@ var (
 	// other through it.
 	Twin = Call[Process, Process]{"/v2/roster/twin", 64, 64}
 )
+
+// MaxNewsBytes bounds the news of an edition.
+const MaxNewsBytes = 4 << 20
 
 // A Process is one start of a relay.
 type Process struct {
@@ -74,6 +80,8 @@ type WatchRequest struct {
 	From roster.Cursor
 	Wait bool        `cbor:",omitempty"` // hold the reply until there is news, or for Interval
 	Boot roster.Boot `cbor:",omitzero"`  // a relay's
+	// Editions says that the relay heeds the reply's Editions and Rest.
+	Editions bool `cbor:",omitempty"`
 }
 
 // A WatchReply brings the caller's copy of a view up to At.
@@ -86,9 +94,15 @@ type WatchReply struct {
 	Interval time.Duration           // the longest that the next reply is held
 	Backlog  Backlog                 // of all relays in the view
 	Unknown  int                     `cbor:",omitempty"` // deliveries in custody that may be lost, since holders are silent
+	Promised int64                   `cbor:",omitempty"` // the bytes that handed-off deliveries take on relays
 	Checked  *custody.Overview       `cbor:",omitempty"` // the evidence for the node's verdicts
 	Gateways *signed.Message         `cbor:",omitempty"` // a network.GatewayList, for all but relays
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
+
+	// Editions are signed [roster.Edition]s that take the caller on from At, the oldest first.
+	Editions codec.List[signed.Message] `cbor:",omitempty"`
+	// Rest says that the node holds no poll, and that the next is due after Interval.
+	Rest bool `cbor:",omitempty"`
 }
 
 // ClockTolerance is how far clocks may differ before a warning. Nothing else

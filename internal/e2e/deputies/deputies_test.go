@@ -120,7 +120,7 @@ func TestADeputyManagesWhileTheSenderIsAway(t *testing.T) {
 		out := filepath.Join(t.TempDir(), "out")
 		s.run(s.alice, "report", id, "--out", out+".html")
 		s.says(string(ct.Must(os.ReadFile(out+".html"))(t)), "Revoked by dora, a deputy", "Added by dora, a deputy", "last changed by dora")
-		s.says(string(ct.Must(os.ReadFile(out+".csv"))(t)), ",,dora\r\n", ",,dora,\r\n")
+		s.says(string(ct.Must(os.ReadFile(out+".csv"))(t)), ",,dora,false,\r\n", ",,dora,,false,\r\n")
 		for _, party := range []*cluster.User{s.alice, s.dora, s.carol} {
 			s.run(party, "proof", id, "--out", out)
 			s.says(s.run(s.house(), "verify", out, "--network", s.NetworkFile), "The deputy dora (", ") added carol")

@@ -231,5 +231,7 @@ func TestTheLotsOfAnotherRelayDoNotPassForItsOwn(t *testing.T) {
 	s.emptyCopy()
 	ct.Check(t, os.CopyFS(filepath.Join(s.copy, "lots"), os.DirFS(filepath.Join(other.Dir, "store", "lots"))))
 	s.swap("lots")
+	ct.Fails(t, s.operate("relay", "run"), 5, "the lots of another relay")
+	ct.Check(t, os.Remove(filepath.Join(s.relay.Dir, "store", "lots", "baton-lots"))) // earlier releases left no marker there
 	s.wantRefusal()
 }

@@ -256,6 +256,17 @@ func TestASendThatNoGatewayMayCarryLeavesItsUploadLinkUnused(t *testing.T) {
 	}
 }
 
+func TestASendThatReachesNoAllowedGatewayLeavesItsUploadLinkUnused(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 2, memnet.Reject, cluster.Options{Relays: 6}) // in the americas and in europe
+		path, _ := ct.Package(t, 0, 1e5, 1)
+		link := o.uploadLink("North", "europe,asia")
+		ct.Check(t, o.Gateways()[1].Kill())
+		ct.Fails(t, o.stranger().Run(t.Context(), "send", path, "--request", link, "--timeout", "30s"), 75, "still unused")
+		send(t, o.User("bob"), path, "--request", link)
+	})
+}
+
 func TestAnOperatorAddsAndRemovesAGateway(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		o := newOffice(t, 0, memnet.Reject, cluster.Options{Relays: 4})

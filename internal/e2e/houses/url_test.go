@@ -12,7 +12,7 @@ import (
 
 func TestAURLIsNeverTakenForALocalPlace(t *testing.T) {
 	t.Parallel()
-	const url = "s3://ingest/trailers"
+	const url, bucket = "gs://ingest/trailers", "s3://ingest/trailers"
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob"}})
 	ctx, alice, bob, here := t.Context(), *c.User("alice"), *c.User("bob"), t.TempDir()
 	alice.Dir, bob.Dir = here, here
@@ -21,15 +21,20 @@ func TestAURLIsNeverTakenForALocalPlace(t *testing.T) {
 	id, link := sent.Delivery, sent.Links[0].Link
 
 	for _, args := range [][]string{
-		{"receive", url, "--out", "in"}, {"receive", link, "--out", url}, {"receive", id, "--out", url}, {"receive", link, "--out", "in", "--mhl", url},
-		{"watch", "--from", "alice", "--once", "--out", url}, {"send", source, "--to", "alice", "--mhl", url},
-		{"proof", id, "--out", url}, {"report", id, "--out", url}, {"key", "backup", "--out", url},
-		{"dev", "up", "--dir", url}, {"record", "init", "--dir", "node", "--addr", "127.0.0.1:1", "--store", url},
+		{"receive", link, "--out", url}, {"receive", id, "--out", url}, {"watch", "--from", "alice", "--once", "--out", url},
+		{"send", url, "--to", "alice"}, {"check", id, url},
+	} {
+		ct.Fails(t, bob.Run(ctx, args...), 2, "gs://... is a URL")
+	}
+	for _, args := range [][]string{ // only the place of a package may be in a bucket
+		{"receive", bucket, "--out", "in"}, {"receive", link, "--out", "in", "--mhl", bucket}, {"send", source, "--to", "alice", "--mhl", bucket},
+		{"proof", id, "--out", bucket}, {"report", id, "--out", bucket}, {"key", "backup", "--out", bucket},
+		{"dev", "up", "--dir", bucket}, {"record", "init", "--dir", "node", "--addr", "127.0.0.1:1", "--store", bucket},
 	} {
 		ct.Fails(t, bob.Run(ctx, args...), 2, "s3://... is a URL")
 	}
 	homeless := bob
-	homeless.Home = url
+	homeless.Home = bucket
 	ct.Fails(t, homeless.Run(ctx, "receive", link, "--out", "in"), 2, "s3://... is a URL")
 	if made := ct.Must(os.ReadDir(here))(t); len(made) > 0 {
 		t.Errorf("the working folder holds %v", made)
@@ -38,7 +43,7 @@ func TestAURLIsNeverTakenForALocalPlace(t *testing.T) {
 	client := ct.Must(baton.Open(bob.Home))(t)
 	defer client.Close()
 	_, receiveErr := client.Receive(ctx, link, baton.ReceiveOptions{Out: url})
-	_, visitErr := baton.Visit(url, link)
+	_, visitErr := baton.Visit(bucket, link)
 	for i, err := range []error{receiveErr, visitErr, client.Watch(ctx, baton.WatchOptions{From: []string{"alice"}, Out: url, Once: true})} {
 		if !errors.Is(err, baton.ErrUsage) {
 			t.Errorf("call %d of the Go package: %v", i, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -66,6 +67,17 @@ func TestAHolderThatRefusesARecipientGetsItsLotsOneMoreCopy(t *testing.T) {
 func TestTheOnlyHolderIsNotSafeOnceItHasSentWrongBytes(t *testing.T) {
 	s := newScene(t, cluster.Options{Relays: 1})
 	p := s.send("before the lie", "--copies", "1")
+	s.corrupt("smudge", s.Relays()[0])
+	p.awaitVerdict("safe", 0)
+	s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())
+	p.awaitVerdict("short", 1)
+}
+
+// A holder that restarts with all its lots tells no keeper, but its own keeper has restarted with it.
+func TestAKeeperThatHasJustRestartedTakesAReportOnItsOwnLots(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: 1})
+	p := s.send("before the lie", "--copies", "1")
+	time.Sleep(3 * time.Second) // for the relay to save that its keeper knows the delivery
 	s.corrupt("smudge", s.Relays()[0])
 	p.awaitVerdict("safe", 0)
 	s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())

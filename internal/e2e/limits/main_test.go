@@ -1,5 +1,5 @@
 // Package limits searches for commands that don't end, or cost too much, at the stated
-// limits, on a slow link or on an old network. docs/development.md has its command.
+// limits, on a slow link or on an old network. docs/design/development.md has its command.
 package limits
 
 import (

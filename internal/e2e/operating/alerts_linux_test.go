@@ -30,6 +30,16 @@ func TestAlertsCountOnlyTheVolunteersThatASendCanUse(t *testing.T) {
 	wantAlertOn(t, "baton_roster_open_volunteers")
 }
 
+func TestAlertsReadHowMuchRoomIsMissing(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1})
+	await := watchMetrics(t, c.Records()[0])
+	for _, metric := range []string{"baton_roster_missing_bytes", "baton_roster_missing_without_largest_bytes"} {
+		await("/metrics", metric+" 0")
+		wantAlertOn(t, metric)
+	}
+}
+
 func TestAnAlertSeesTheMissingDiskOfARelayAtRest(t *testing.T) {
 	d := newDesk(t)
 	hour := time.Now().UTC().Hour()

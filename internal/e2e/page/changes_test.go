@@ -24,10 +24,9 @@ func TestOnlyTheChangesGoFromPageToPage(t *testing.T) {
 	b.click("Sent")
 	b.click("Feature")
 	b.click("Send a new version")
-	b.fill("File or folder to send", path)
 	b.fill("title", "Corrected")
 	b.click("changes_only")
-	b.confirm("Send")
+	b.click("Send")
 	b.see("It is safe to go offline", "The relays hold only the changes")
 
 	b.open(ct.StartUI(t, bob).Link(t))

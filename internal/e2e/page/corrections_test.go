@@ -26,22 +26,31 @@ func (m corrector) first(flags ...string) string {
 }
 
 // correct sends a new version of the delivery that is shown, and returns the copy that bob gets.
-func (m corrector) correct(choose func()) cluster.Transfer {
+func (m corrector) correct(choose func()) (got cluster.Transfer) {
 	ct.Check(m.t, os.WriteFile(filepath.Join(m.source, "a.txt"), []byte(m.t.TempDir()), 0o600))
 	m.click("Send a new version")
-	m.paste("File or folder to send", m.source)
+	m.confirmForm(choose, func(next string) { got = ct.Must(m.bob.Receive(m.t.Context(), next, m.t.TempDir()))(m.t) })
+	return got
+}
+
+// confirmForm sends the form of a new version once it has counted the files, shows that delivery, and checks it.
+func (m corrector) confirmForm(choose func(), check func(next string)) {
+	m.seeIn(".tally", " file")
 	choose()
-	done := eval[int](m.tab, `import("/api.js").then(({ get }) => get("transfers")).then((list) => list.transfers.length)`)
-	before := ct.Must(m.alice.Sent(m.t.Context()))(m.t)
-	m.confirm("Send")
-	m.count(".transfer[data-state=done]", done+1)
-	m.see("This run uploaded")
+	done, before := m.transfers(), ct.Must(m.alice.Sent(m.t.Context()))(m.t)
+	m.click("Send")
+	m.count(".transfer", done+1)
+	m.seeIn(".transfer:first-child[data-state=done]", "This run uploaded")
 	sent := slices.DeleteFunc(ct.Must(m.alice.Sent(m.t.Context()))(m.t), func(s cluster.Status) bool {
 		return slices.ContainsFunc(before, func(old cluster.Status) bool { return old.Delivery == s.Delivery })
 	})
 	ct.Check(m.t, ct.Want("the new deliveries", len(sent), 1))
 	m.visit("sent", sent[0].Delivery)
-	return ct.Must(m.bob.Receive(m.t.Context(), sent[0].Delivery, m.t.TempDir()))(m.t)
+	check(sent[0].Delivery)
+}
+
+func (b *tab) ticked() string {
+	return eval[string](b, `[...document.querySelectorAll(".people :checked")].map((box) => box.dataset.name).join(", ")`)
 }
 
 func has(got cluster.Transfer, name string) bool {
@@ -56,10 +65,11 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 	for name, play := range map[string]func(corrector){
 		"what was left out, and the note": func(m corrector) {
 			m.first("--exclude", "*.private", "--note", "Fees inside")
-			second := m.correct(func() { m.fill("note", ""); m.see(`"*.private"`) })
+			second := m.correct(func() { m.fill("note", ""); ct.Check(m.t, ct.Want("the patterns", m.value("exclude"), "*.private")) })
 			ct.Check(m.t, ct.Want("bob has the private file", has(second, "pay.private"), false))
 			ct.Check(m.t, ct.Want("bob sees the note", strings.Contains(m.bob.Run(m.t.Context(), "show", second.Delivery).Stdout, "Fees"), false))
-			ct.Check(m.t, ct.Want("bob has it when alice says so", has(m.correct(func() { m.click("no_exclude") }), "pay.private"), true))
+			third := m.correct(func() { m.fill("exclude", ""); m.fill("title", "All"); m.click("new_paths") })
+			ct.Check(m.t, ct.Want("bob has it when alice says so", has(third, "pay.private"), true))
 		},
 		"a longer term": func(m corrector) {
 			m.edit("expire", m.first("--expires", "1d"), "--expires", "30d")
@@ -88,6 +98,8 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 				m.click("Add a file or folder")
 				m.paste("File or folder 2", filepath.Join(treetest.Write(m.t, m.t.TempDir(), treetest.Files{"cue.txt": "cue"}), "cue.txt"))
 				m.paste("name", "Both")
+				m.fill("title", "Both")
+				m.see(`This version is named "Both"`, "This version lacks")
 			})
 			ct.Check(m.t, ct.Want("bob has both", has(second, "cue.txt") && has(second, "reel"), true))
 		},
@@ -113,7 +125,8 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 			m.visit("sent", second.Delivery)
 			third := m.correct(func() {
 				m.fill("title", "Third")
-				m.see("It goes to bob, carol, and is kept")
+				m.see("not for erin")
+				ct.Check(m.t, ct.Want("the ticked contacts", m.ticked(), "bob, carol"))
 				m.click("named")
 			})
 			ct.Check(m.t, ct.Want("the recipients", len(ct.Must(m.alice.Status(m.t.Context(), third.Delivery))(m.t).Recipients), 2))
@@ -124,7 +137,8 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 			m.edit("deputy", "remove", "dave")
 			second := m.correct(func() {
 				m.fill("title", "Second")
-				m.see("It goes to bob, carol", "former deputy of yours has added")
+				m.see("former deputy of yours has added carol")
+				m.refuses("Check the recipients")
 				m.click("named")
 			})
 			ct.Must(c.User("carol").Receive(m.t.Context(), second.Delivery, m.t.TempDir()))(m.t)

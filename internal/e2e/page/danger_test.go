@@ -26,7 +26,7 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 	b.click("Delivery " + id[:12])
 	b.see("Lost", "Check now")
 	b.click("Check now")
-	b.see("it must be sent again", "Checked ")
+	b.see("uploads only what is missing", "Checked ")
 	b.lack("can rebuild", "Safe")
 }
 

@@ -68,9 +68,9 @@ func (d *dayOff) onThePage() deskWork {
 			b.click("Sent")
 			b.click("Feature")
 			b.click("Send a new version")
-			b.fill("File or folder to send", d.path)
+			b.seeIn(".tally", " file")
 			b.fill("title", "Corrected")
-			b.confirm("Send")
+			b.click("Send")
 			b.see("It is safe to go offline")
 		},
 		revoke: func(string) {

@@ -2,9 +2,15 @@ package page
 
 import (
 	"testing"
+	"time"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 )
 
 func TestADeputyIsNamedWorksAndIsRemovedOnThePage(t *testing.T) {
@@ -35,10 +41,25 @@ func TestADeputyIsNamedWorksAndIsRemovedOnThePage(t *testing.T) {
 	b.see("added by")
 	b.shoot("deputy")
 
+	dora := ct.Must(front.AsUser(c.User("dora").Home))(t)
+	defer dora.Close()
+	begun := wire.VoteRequest{Delivery: ct.Must(delivery.ParseID(id))(t)}
+	begun.Proposals = []signed.Message{dora.Sign(statement.Amendment{Delivery: begun.Delivery, Seq: 20, Expires: new(time.Hour)})}
+	for _, node := range dora.Network.Records {
+		ct.Eventually(t, time.Minute, func() error { // only a quorum is sure to have her appointment
+			_, err := front.Ask(t.Context(), dora, node, wire.RecordVote, begun)
+			return err
+		})
+	}
+
 	b.open(senders.Link(t))
 	b.click("Contacts")
 	b.click("Remove the deputy dora")
 	b.confirm("Remove the deputy")
+	b.see("In Feature she had begun to set the expiry to 1h0m0s", "her removal has not ended", "Take her terms")
+	b.shoot("deputy-begun")
+	b.click("Keep the present terms")
+	b.confirm("Keep the present terms")
 	b.see("No deputies", "North (a link) in Feature")
 	b.shoot("deputies")
 }

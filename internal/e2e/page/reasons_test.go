@@ -16,8 +16,7 @@ func TestASenderLearnsWhatAHouseCannotHold(t *testing.T) {
 			m.see("Not every system can hold these names")
 			m.shoot("portable")
 			m.click("bob")
-			m.click("Send")
-			m.seeIn(".transfer", "Windows does not allow : in a name", "name them under Leave out")
+			m.refuses("Windows does not allow : in a name", "name them under Leave out")
 		},
 		"before a new version": func(m mishaps) {
 			m.sendFromPage("Reel 1", func() { m.click("bob") })

@@ -33,7 +33,7 @@ func TestAReportIsMadeFromTheRecordOrFromAProof(t *testing.T) {
 	}
 	stem := "delivery-" + id[:12]
 	has(alice.Dir, stem+".html", "=Reel &lt;1&gt;", "1 of 2 recipients signed", bob.ID)
-	has(alice.Dir, stem+".csv", "'=Reel <1>", bob.ID+",bob,complete,100,true,2", ",carol,waiting,0,false,,alice,carol,person,,,,,\r\n")
+	has(alice.Dir, stem+".csv", "'=Reel <1>", bob.ID+",bob,complete,100,true,2", ",carol,waiting,0,false,,alice,carol,person,,,,,,false,\r\n")
 
 	ct.Check(t, os.WriteFile(filepath.Join(alice.Dir, "budget.csv"), []byte("a year's work"), 0o644))
 	ct.Fails(t, alice.Run(t.Context(), "report", id, "--out", "budget.html"), 5, "budget.csv is in the way")

@@ -19,11 +19,13 @@ func TestThePageAsksAboutLinksAndSendsNothingTwice(t *testing.T) {
 		if again {
 			u.click("again")
 		}
-		u.click("bob")
+		if u.ticked() == "" { // the form that was refused keeps its recipient
+			u.click("bob")
+		}
 		u.click("Send")
 	}
 	u.begin("")
-	u.seeIn(".transfer", "Links lead out of the package")
+	u.refuses("Links lead out of the package", "Not sent")
 	u.lack("--follow-links")
 	send(false)
 	u.see("Handed off")

@@ -164,6 +164,8 @@ func TestARecipientsPageSaysWhatHasArrived(t *testing.T) {
 			m.seeIn(".transfer", "a.edl", "b.edl")
 			m.shoot("two-in-the-way")
 			m.click("Replace them")
+			m.seeIn(".transfer", "a.edl", "b.edl: has other content")
+			m.click("Replace them")
 			m.see("Your receipt is on record")
 			treetest.Expect(m.t, filepath.Join(out, "reel"), treetest.Files{"a.edl": "take one", "b.edl": "take one"})
 		},
@@ -180,14 +182,14 @@ func TestARecipientsPageSaysWhatHasArrived(t *testing.T) {
 			out := m.t.TempDir()
 			m.click("a.txt")
 			m.receive("Receive chosen", out, "")
-			m.see("It leaves out reel/b.txt, reel/frames. That is 3 files in all.")
+			m.see("It leaves out 3 files: reel/b.txt, reel/frames.")
 			m.click("b.txt")
 			m.receive("Receive chosen", out, "")
-			m.see("It leaves out reel/frames. That is 2 files in all.")
+			m.see("It leaves out 2 files: reel/frames.")
 			ct.Check(m.t, os.Remove(filepath.Join(out, "reel", "a.txt")))
 			m.click("frames")
 			m.receive("Receive chosen", out, "")
-			m.see("It leaves out reel/a.txt. That is 1 file in all.")
+			m.see("It leaves out 1 file: reel/a.txt.")
 		},
 		"a search": func(m mishaps) {
 			m.send(m.folder(treetest.Files{"reel/a.txt": "a", "reel/b.txt": "b"}), "Reel 13")

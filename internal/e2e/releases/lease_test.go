@@ -1,12 +1,14 @@
 package releases
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
@@ -26,7 +28,7 @@ func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
 	t.Run("for a tiny package too", func(t *testing.T) { isLeasedAfter(t, 1000, 100*time.Millisecond) })
 }
 
-func TestTheDataStaysAfterTheQuickestDownload(t *testing.T) {
+func TestAFinishedDownloadHoldsNoData(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"the first", "a second one", "a part"} {
 		t.Run(kind, func(t *testing.T) {
@@ -37,18 +39,49 @@ func TestTheDataStaysAfterTheQuickestDownload(t *testing.T) {
 				switch kind {
 				case "a second one":
 					ct.Must(bob.Receive(t.Context(), id, t.TempDir()))(t)
-					time.Sleep(ct.Lease / timeScale)
 				case "a part":
 					receive, end = append(receive, "--only", "b"), []string{"expire", id, "--expires", "1s"}
 				}
 				ct.Check(t, bob.Run(t.Context(), receive...).Err())
 				ct.Check(t, s.alice.Run(t.Context(), end...).Err())
-				time.Sleep(30 * time.Minute / timeScale)
-				ct.Check(t, ct.Want("released within the lease", s.status(id).Released, false))
-				ct.AwaitRelease(t, s.alice, id)
+				time.Sleep(5 * time.Second)
+				ct.Check(t, ct.Want("released", s.status(id).Released, true))
 			})
 		})
 	}
+}
+
+func TestADownloadThatIsCutShortKeepsItsLease(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		const timeScale = 30
+		s := newStage(t, timeScale)
+		source, manifest := ct.Package(t, 0, 5e6, 1)
+		id, bob := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery, s.User("bob")
+		slow := bob.Start(t.Context(), "receive", id, "--out", t.TempDir(), "--limit", "100kB")
+		time.Sleep(5 * time.Second)
+		slow.Kill()
+		stopped := time.Now()
+		ct.Receive(t, bob, id, manifest)
+		time.Sleep(time.Until(stopped.Add(30 * time.Minute / timeScale)))
+		ct.Check(t, ct.Want("released within the lease", s.status(id).Released, false))
+		ct.AwaitRelease(t, s.alice, id)
+	})
+}
+
+func TestAReceiveEndsTheLeaseUnderWhichItWasQueued(t *testing.T) {
+	onStage(t, func(t *testing.T, s stage) {
+		source, manifest := ct.Package(t, 0, 1e5, 1)
+		id, bob := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery, s.User("bob")
+		queued, turn := context.WithTimeout(bob.Context(t.Context()), 5*time.Second)
+		defer turn()
+		var delivery baton.DeliveryID
+		ct.Check(t, delivery.UnmarshalText([]byte(id)))
+		ct.Client(t, bob).Hold(queued, delivery)
+		ct.Receive(t, bob, id, manifest)
+		time.Sleep(5 * time.Second)
+		ct.Check(t, ct.Want("released", s.status(id).Released, true))
+	})
 }
 
 // isLeasedAfter has a second receive with Bob's key sign, a pause after a first one began that reaches no relay yet.
@@ -92,9 +125,8 @@ func TestAReceiptEndsNoOtherDownloadOfItsKey(t *testing.T) {
 				ct.Check(t, manifest.Check(filepath.Join(out, filepath.Base(source))))
 				ct.Check(t, ct.Want("whether it had to renew its lease", time.Since(signed) > ct.Lease, true))
 
-				time.Sleep(30 * time.Minute) // as promised, however long ago it last renewed
-				ct.Check(t, ct.Want("released before the lease has run out", s.status(id).Released, false))
-				ct.AwaitRelease(t, s.alice, id)
+				time.Sleep(5 * time.Second)
+				ct.Check(t, ct.Want("released once both have finished", s.status(id).Released, true))
 			})
 		})
 	}

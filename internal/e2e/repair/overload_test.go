@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -19,7 +20,8 @@ import (
 // storeBytes returns the size of the files in a relay's store.
 func storeBytes(t *testing.T, relay *cluster.Node) func() int64 {
 	store := &cluster.Node{Dir: ct.Must(nodedir.Inspect(relay.Dir))(t).StoreDir + "/lots"}
-	return store.DiskBytes
+	marker := ct.Must(os.Stat(store.Dir + "/baton-lots"))(t).Size() // the only file there that is no lot
+	return func() int64 { return store.DiskBytes() - marker }
 }
 
 // watchCapacity fails the test if a relay's lots ever take more than capacity.
@@ -67,7 +69,7 @@ func overload(t *testing.T) {
 		relays, capacity = 8, 60_000_000
 		sends            = 24
 		// With three copies and parity, all sends need three times the space.
-		packageBytes = 3 * relays * capacity / sends * 64 / 70 / 3
+		packageBytes = 3 * relays * capacity / sends * 16 / 21 / 3
 	)
 	c := ct.Start(t, cluster.Options{Relays: relays, Capacity: capacity})
 	alice, bob := c.User("alice"), c.User("bob")

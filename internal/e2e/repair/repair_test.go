@@ -112,7 +112,9 @@ func (o *orphan) arrives() {
 	ct.Check(o.t, o.short(true))
 	ct.Eventually(o.t, repairLimit, o.credited)
 	ratio := float64(cluster.DiskBytes(cluster.Live(o.Relays()))) / float64(o.sent.Bytes)
-	if o.t.Logf("the relays hold %.2f times the package", ratio); ratio >= 4.2 {
+	g := ct.Must(geometry.Plan(1, o.sent.Bytes))(o.t)
+	due := 3 * float64(g.Width()) / float64(g.Data)
+	if o.t.Logf("the relays hold %.2f times the package", ratio); ratio >= 1.28*due {
 		o.t.Error("that is too much")
 	}
 	ct.Receive(o.t, o.User("bob"), o.sent.Delivery, o.manifest)

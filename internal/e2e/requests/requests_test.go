@@ -160,7 +160,7 @@ func TestARefusedSendLeavesTheLinkUnused(t *testing.T) {
 		ctx, north := t.Context(), s.house()
 		path, _ := ct.Package(t, 0, 2000, 1)
 		small, _ := ct.Package(t, 0, 500, 2)
-		link := s.request("North", "--max", "1kB", "--expires", "1m")
+		link := s.request("North", "--max", "1kB", "--link-expires", "1m")
 		ct.Fails(t, north.Run(ctx, send(path, link)...), 5, "too large")
 		ct.Fails(t, north.Run(ctx, send(path, link, "--dry-run")...), 5, "too large")
 		ct.Check(t, north.Run(ctx, send(small, link, "--dry-run")...).Err())

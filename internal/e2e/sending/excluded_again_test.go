@@ -27,15 +27,15 @@ func TestExclusionsHoldForForksAndAfterARerun(t *testing.T) {
 		first := send("./reel --to bob --exclude Font")
 		write("private", "x")
 		console.Equal(c, "the rerun's delivery", send("./reel --to bob --exclude Font --exclude private"), first)
-		write("new", "2")
+		write("film", "22")
 		second := send("./reel --replaces", first)
 		c.Omits(c.Do("bob show", second), "private")
 
 		ct.Check(c, os.Rename(c.Path("reel/private"), c.Path("private")))
 		console.Equal(c, "the rerun's delivery", send("./reel --exclude Font --replaces", first), second)
 		write("private", "y")
-		write("newer", "3")
-		ct.Fails(c, c.Try("alice send ./reel --replaces", second), 2, "--no-exclude")
+		write("film", "333")
+		ct.Fails(c, c.Try("alice send ./reel --replaces", second), 2, "has not kept the patterns", "--no-exclude")
 
 		old := send("./reel --to bob --exclude private")
 		removeFromHome(c, "excluded.1") // which commit 9f0f77b did not write

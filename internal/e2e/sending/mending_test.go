@@ -76,7 +76,7 @@ func TestARepeatedSendMeetsTheEndOfItsDelivery(t *testing.T) {
 		c.Case("the home can still prove the files, though the delivery expired while it uploaded", func(c console.Console) {
 			id := c.Send("film", 5e6, "--to bob,carol")
 			c.Receives("bob", id, "film")
-			time.Sleep(ct.Lease) // until his lease has ended, and the roster counts as settled
+			time.Sleep(ct.Lease) // until the roster counts as settled
 			for _, lot := range c.Glob("$net/relay-*/store/lots/" + id + "-*.lot") {
 				ct.Check(c, os.Remove(lot))
 			}
@@ -115,7 +115,7 @@ func TestASendThatWasStoppedGoesOn(t *testing.T) {
 	})
 }
 
-// The rerun is paused in its call to the holders, until the download's lease has ended.
+// The rerun is paused in its call to the holders, until the delivery is released.
 func TestARepeatedSendMeetsTheReceiptThatEndsItsDelivery(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3, TimeScale: 180}, func(c console.Console) {
 		id := c.Send("film", 1000, "--to bob --keep 0")

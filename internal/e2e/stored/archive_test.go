@@ -58,17 +58,31 @@ func write(t *testing.T, path string, data []byte) {
 	ct.Check(t, os.WriteFile(path, data, 0o600))
 }
 
+// sameAsSuffix marks a file of an archive that stands for a copy of a lot, and holds the name of the first.
+const sameAsSuffix = ".same-as"
+
 func unpack(t *testing.T, files fs.FS, dir string) {
 	t.Helper()
-	eachFile(t, files, func(name string, data []byte) { write(t, filepath.Join(dir, name), data) })
+	eachFile(t, files, func(name string, data []byte) {
+		if name, isCopy := strings.CutSuffix(name, sameAsSuffix); isCopy {
+			write(t, filepath.Join(dir, name), ct.Must(fs.ReadFile(files, string(data)))(t))
+		} else {
+			write(t, filepath.Join(dir, name), data)
+		}
+	})
 }
 
 // pack saves a stopped network's folder, without its logs and what names its processes.
 func pack(t *testing.T, dir, archive string) {
 	t.Helper()
 	out := ct.Must(os.OpenFile(archive, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)
-	writer := zip.NewWriter(out)
+	writer, lots := zip.NewWriter(out), map[string]string{}
 	eachFile(t, os.DirFS(dir), func(name string, data []byte) {
+		if first, again := lots[string(data)]; again {
+			name, data = name+sameAsSuffix, []byte(first)
+		} else if strings.HasSuffix(name, ".lot") {
+			lots[string(data)] = name
+		}
 		if name != "cluster.json" && !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".holder") {
 			ct.Must(ct.Must(writer.Create(name))(t).Write(data))(t)
 		}

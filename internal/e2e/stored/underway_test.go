@@ -112,7 +112,8 @@ func revocationStands(t *testing.T, c *cluster.Cluster, stored workIndex) {
 	again := alice.Run(t.Context(), "send", roughCut, "--to", "bob", "--to", "carol", "--timeout", stepTimeout.String())
 	ct.Check(t, ct.Want("the repeated send names the stored delivery", strings.Contains(again.Stdout+again.Stderr, stored.Revoked[:12]), true))
 	ct.Check(t, ct.Want("alice's deliveries", len(ct.Must(alice.Sent(t.Context()))(t)), before))
-	ct.Check(t, ct.Want("carol", ct.Must(alice.Status(t.Context(), stored.Revoked))(t).Recipients[1].State, "revoked"))
+	carol.ID = ct.Must(cluster.Last[struct{ ID string }](carol.JSON(t.Context(), "id")))(t).ID // that of the stored home
+	ct.Check(t, ct.Want("carol", ct.Must(alice.Status(t.Context(), stored.Revoked))(t).Of(carol), "revoked"))
 	ct.Fails(t, carol.Run(t.Context(), "receive", stored.Revoked, "--out", t.TempDir(), "--timeout", stepTimeout.String()), 3)
 	receivesReel(t, c.User("bob"), stored.Revoked)
 }
@@ -180,7 +181,7 @@ func startAtDesk(t *testing.T) *cluster.Cluster {
 }
 
 // restoreAtDesk starts a stored network at the fixed ports, and puts back those of folders that were stored with it.
-func restoreAtDesk[Index workIndex | versionsIndex](t *testing.T, archive string, folders ...string) (*cluster.Cluster, Index) {
+func restoreAtDesk[Index workIndex | versionsIndex | choicesIndex](t *testing.T, archive string, folders ...string) (*cluster.Cluster, Index) {
 	t.Helper()
 	takeDesk(t)
 	stored := ct.Must(zip.OpenReader(archive))(t)
@@ -200,7 +201,7 @@ func restoreAtDesk[Index workIndex | versionsIndex](t *testing.T, archive string
 }
 
 // storeAtDesk stops a network, and saves it with its index and with folders of the desk.
-func storeAtDesk[Index workIndex | versionsIndex](t *testing.T, c *cluster.Cluster, archive string, idx Index, folders ...string) {
+func storeAtDesk[Index workIndex | versionsIndex | choicesIndex](t *testing.T, c *cluster.Cluster, archive string, idx Index, folders ...string) {
 	t.Helper()
 	for _, node := range c.Nodes() {
 		ct.Check(t, node.Kill())

@@ -56,6 +56,10 @@ func TestReleasedVersionsGoOn(t *testing.T) {
 			gets(t, stranger(c, "south"), stored.Link, t.TempDir(), film)
 			gets(t, bob, stored.Film2, bobs, film)
 			gets(t, carol, stored.Film2, carols, film)
+			for _, out := range []string{bobs, carols} {
+				kept := ct.Must(filepath.Glob(filepath.Join(out, "baton-old-files-*", "film", "outtake")))(t)
+				ct.Check(t, ct.Want("the copies of the cut file in "+out, len(kept), 1))
+			}
 			gets(t, bob, stored.Sound2, bobs, sound)
 
 			ct.Check(t, ct.Want("the resumed correction", correct(t, alice, mix, stored.Mix1).Delivery, stored.Mix2))

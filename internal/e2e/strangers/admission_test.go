@@ -129,8 +129,8 @@ func TestAUserHasAQuotaByDefault(t *testing.T) {
 func TestOneSendersBacklogStopsNobody(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 8, TimeScale: 60})
-	for seed := range uint64(6) {
-		path, _ := ct.Package(t, 0, 6e6, seed)
+	for seed := range uint64(20) { // of 21 lots each
+		path, _ := ct.Package(t, 0, 2e6, seed)
 		ct.Must(c.User("bob").Send(t.Context(), path, "alice", "--copies", "8"))(t)
 	}
 	ct.Check(t, c.Relays()[0].Kill())

@@ -43,7 +43,7 @@ func TestASquatterKeepsOutNeitherRepairNorOtherSenders(t *testing.T) {
 	sent := ct.Must(alice.Send(t.Context(), source, "bob"))(t)
 
 	// Its 4,480 lots are more than a relay fills at once.
-	eve := ct.Must(liar.NewSquatter(t.Context(), actor(t, invited(t, c, "eve")), 64, 6e6, 3))(t)
+	eve := ct.Must(liar.NewSquatter(t.Context(), actor(t, invited(t, c, "eve")), 64, 33e6, 3))(t)
 	if reserved := ct.Must(eve.Squat(t.Context()))(t); reserved < 5*3000 {
 		t.Fatalf("alone on the relays, a sender could reserve only %d lots", reserved)
 	}

@@ -29,7 +29,7 @@ func TestACrewIsImportedGroupedAndSentTo(t *testing.T) {
 
 	ct.Eventually(t, stepTimeout, func() error { return ct.Want("released", ct.Must(s.bob.Inbox(t.Context()))(t)[0].Released, true) })
 	s.run(s.bob, line("contact", "add", "Alice Lee", s.alice.ID))
-	s.run(s.bob, line("inbox"), "delivered  Alice Lee  complete") // a finished delivery follows the names
+	s.run(s.bob, line("inbox"), "delivered, deleted  Alice Lee  complete") // a finished delivery follows the names
 
 	s.run(s.alice, line("contact", "remove", "Bob Müller"))
 	ct.Fails(t, s.try(s.alice, "send", path, "--to", "@crew"), 2, `in the group "crew"`, "Bob Müller")

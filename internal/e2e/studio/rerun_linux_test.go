@@ -160,7 +160,7 @@ func TestAWriteThroughAMemoryMapNeverMixesVersions(t *testing.T) {
 			ct.Check(t, file.Close())
 			mapped[0], mapped[size-1] = 1, 1
 
-			running, delivery := s.sending(file.Name(), "--limit", "100MB")
+			running, delivery := s.sending(file.Name(), "--limit", "100MB", "--open-files")
 			ct.Eventually(t, stepTimeout, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
 			ct.Check(t, running.Signal(cluster.Pause))
 			mapped[0], mapped[size-1] = 2, 2

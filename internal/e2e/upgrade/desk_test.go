@@ -100,9 +100,10 @@ func TestThePageAndAWatchGoOnAfterTheUpgrade(t *testing.T) {
 	ct.Check(t, os.Remove(hook+".away"))
 	l.run(l.bob, append(watch, "--once")...)
 	told := strings.Fields(string(ct.Must(os.ReadFile(hook + ".log"))(t)))
+	_, folder, _ := strings.Cut(told[len(told)-1], ".received.")
 	a, b, u := ingested.id, halfWatched.id, uploading.id
 	ct.Check(t, ct.Want("the events", strings.Join(told, " "),
-		fmt.Sprintf("%[1]s.arrived %[1]s.received %[2]s.arrived %[3]s.arrived %[2]s.received %[3]s.received", a, b, u)))
+		fmt.Sprintf("%[1]s.arrived %[1]s.received %[2]s.arrived %[3]s.arrived %[2]s.received.%[4]s %[3]s.received.%[4]s", a, b, u, folder)))
 	for _, p := range []parcel{ingested, halfWatched, uploading} {
 		onlyCopy(t, out, p.id, p.manifest)
 	}

@@ -20,6 +20,7 @@ const (
 	format2Additions = "da7122e"
 	format2Fixes     = "b613c1b"
 	format2Versions  = "9f0f77b"
+	format2Updates   = "f6dab36"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
@@ -55,6 +56,6 @@ func buildRelease(t *testing.T, commit string) string {
 	ct.Check(t, os.MkdirAll(dir, 0o755))
 	run(run("", "git", "rev-parse", "--show-toplevel"), "git", "archive", "--output", filepath.Join(dir, "source.tar"), commit)
 	run(dir, "tar", "-xf", "source.tar")
-	run(dir, "go", "build", "-buildvcs=false", "-ldflags=-w", "-o", program, "./cmd/baton")
+	run(dir, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-o", program, "./cmd/baton")
 	return program
 }

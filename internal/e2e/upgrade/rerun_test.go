@@ -15,7 +15,7 @@ import (
 // The release does not note its --exclude, so this build can't tell other patterns from changed files.
 func TestAnotherExcludeCancelsNoUploadOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Format: 2})
 	alice, before := c.User("alice"), *c.User("alice")
 	before.Binary = buildRelease(t, format2Additions)
 	source, _ := ct.Package(t, 3, 5e6, 1)

@@ -13,7 +13,7 @@ import (
 // The release sends, and revokes carol. It keeps no paths, and this build must still know its files.
 func TestRevocationsOfTheLastReleaseHold(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "carol"}})
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Format: 2, Users: []string{"alice", "bob", "carol"}})
 	alice, before := c.User("alice"), *c.User("alice")
 	before.Binary = buildRelease(t, format2Fixes)
 	for name, story := range map[string]struct {

@@ -14,7 +14,7 @@ import (
 // beside the new ones at every step, and a third of the relays upgrade only after the users.
 func TestUpgradeOfABusyNetworkOfFormat2(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{format2, format2Additions, format2Fixes, format2Versions} {
+	for _, release := range []string{format2, format2Additions, format2Fixes, format2Versions, format2Updates} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			upgradeInTurn(t, buildRelease(t, release))

@@ -239,7 +239,7 @@ func TestARerunSaysWhatToDoIfBorrowedLotsAreLostAfterTheHandoff(t *testing.T) {
 		v2 := s.send("--replaces", v1)
 		for _, relay := range s.Relays() {
 			ct.Check(s, relay.Kill())
-			for _, file := range relay.Files(v1 + "-1?-*") {
+			for _, file := range relay.Files(v1 + "-[1-5]?-*") { // with more of the replaced bytes than parity can rebuild
 				ct.Check(s, os.Remove(file))
 			}
 		}

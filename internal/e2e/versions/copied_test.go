@@ -1,6 +1,8 @@
 package versions_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -36,24 +38,69 @@ func TestACorrectionDoesNotSendACopyOfWhatWasLeftOut(t *testing.T) {
 			}
 			again := ""
 			if refused != "" {
-				for _, flag := range []string{"--dry-run", ""} {
-					ct.Fails(c, c.Try("alice send ./reel --replaces", v1, flag), 2, "reel/"+refused+" is a copy of fees.csv", "--no-exclude")
-				}
+				asksAbout(c, "./reel --replaces "+v1, "reel/"+refused)
 				again = "--exclude fees.csv --exclude *.bak"
 			}
 			v2 := console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1, again).Delivery.String()
-			c.Write("reel/notes", 10)
-			c.Omits(c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v2).Delivery.String()), "fees.csv")
+			c.Write("reel/film", 11)
+			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v2).Delivery.String())
+			c.Says(files, refused)
+			c.Omits(files, "fees.csv")
 		}
 	}
 	playEach(t, map[string]func(console.Console){
 		"a copy": story("final", file{"final", fees, 3}),
 		"a copy with a time that a sent file has too": story("final", file{"final", fees, 1}),
-		"a file that differs at its end":              story("", file{"final", other, 3}),
-		"an empty file":                               story("", file{"marker", "", 3}),
-		"a copy of what was also sent":                story("", file{"emblem", logo, 3}),
-		"a new name for what was also sent":           story(""),
-		"an excluded copy of a new file":              story("", file{"take", other, 3}, file{"logo.bak", other, 3}),
+		"a copy that was edited":                      story("final", file{"final", other, 3}),
+		"an empty file":                               story("marker", file{"marker", "", 3}),
+		"a copy of what was also sent":                story("emblem", file{"emblem", logo, 3}),
+		"a new name for what was also sent":           story("emblem"),
+		"an excluded copy of a new file":              story("take", file{"take", other, 3}, file{"logo.bak", other, 3}),
+		"a new file that is excluded":                 story("", file{"take.bak", other, 3}),
 		"a sent file restored from its backup":        story("", file{"film", "old cut", 3}),
+	})
+}
+
+func TestAProgramLearnsTheNewPathsAndThePatterns(t *testing.T) {
+	playEach(t, map[string]func(console.Console){"a duplicated folder": func(c console.Console) {
+		c.Write("reel/film", 10)
+		c.Write("reel/contracts/fees", 10)
+		v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude contracts").Delivery.String()
+		ct.Check(c, os.CopyFS(c.Path("reel/contracts copy"), os.DirFS(c.Path("reel/contracts"))))
+		client, ctx := ct.Client(c.T, c.User("alice")), c.User("alice").Context(c.Context())
+		options := baton.SendOptions{Paths: []string{c.Path("reel")}, Replaces: v1}
+		_, err := client.Send(ctx, options)
+		refusal, found := errors.AsType[*baton.NewPathsError](err)
+		if !found || !errors.Is(err, baton.ErrUsage) {
+			c.Fatal(err)
+		}
+		console.Equal(c, "the refusal", fmt.Sprintf("%q %q", refusal.Paths, refusal.Exclude), `["reel/contracts copy/fees"] ["contracts"]`)
+		options.Exclude = append([]string{"contracts copy"}, refusal.Exclude...)
+		c.Omits(c.Do("bob show", ct.Must(client.Send(ctx, options))(c).Delivery.String()), "fees")
+	}})
+}
+
+func TestOneMorePatternDoesNotSendWhatTheEarlierOnesLeftOut(t *testing.T) {
+	story := func(first, second, refused string) func(console.Console) {
+		return func(c console.Console) {
+			for _, name := range []string{"reel/film", "reel/project.db", "reel/contracts/fees", "notes"} {
+				c.Write(name, 10)
+			}
+			v1 := console.Last[baton.Handoff](c, "alice send --to bob", first).Delivery.String()
+			send := "alice send " + second + " --exclude project.db --replaces " + v1
+			for _, flag := range []string{"--dry-run", ""} {
+				ct.Fails(c, c.Try(send, flag), 2, "\n  "+refused+": matches", "also give --exclude", "to send them, add --no-exclude")
+			}
+			console.Equal(c, "the number of deliveries", len(console.Lines[baton.Status](c, "alice sent")), 1)
+			c.Omits(c.Do(send, "--dry-run --exclude contracts"), "fees")
+			files := c.Do("bob show", console.Last[baton.Handoff](c, send, "--no-exclude").Delivery.String())
+			c.Says(files, "fees")
+			c.Omits(files, "project.db")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"a name":                   story("./reel --exclude contracts", "./reel", "reel/contracts"),
+		"a path":                   story("./reel --exclude reel/contracts/*", "./reel", "reel/contracts/fees"),
+		"a path, in a new package": story("./reel ./notes --name Pack --exclude Pack/reel/contracts", "./reel ./notes --name Box", "Box/reel/contracts"),
 	})
 }

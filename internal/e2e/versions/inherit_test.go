@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +57,22 @@ func TestACorrectionIsNoMoreOpenThanWhatItReplaces(t *testing.T) {
 	})
 }
 
+var namedPath = regexp.MustCompile(`(?m)^  (.+): is (new|what an earlier version left out)`)
+
+// asksAbout checks that a correction and its dry run are refused, and name just these paths.
+func asksAbout(c console.Console, args string, paths ...string) {
+	c.Helper()
+	for _, flag := range []string{"--dry-run", ""} {
+		run := c.Try("alice send", args, flag)
+		ct.Fails(c, run, 2, "to send them, add --exclude", "--no-exclude")
+		var named []string
+		for _, line := range namedPath.FindAllStringSubmatch(run.Stderr, -1) {
+			named = append(named, line[1])
+		}
+		console.Equal(c, "the paths in question", fmt.Sprint(named), fmt.Sprint(slices.Sorted(slices.Values(paths))))
+	}
+}
+
 func TestACorrectionLeavesOutWhatWasLeftOut(t *testing.T) {
 	ct.Quick(t)
 	console.Play(t, sixUsers, func(c console.Console) {
@@ -68,6 +86,7 @@ func TestACorrectionLeavesOutWhatWasLeftOut(t *testing.T) {
 		}
 		v1, _ := send("reel", "--to bob --exclude *.private --exclude reel/office/fees")
 		c.Says(c.Try("alice send ./reel --dry-run --replaces", v1).Stderr, `leaving out "*.private"`)
+		ct.Check(c, os.MkdirAll(c.Path("bare/reel/office"), 0o700))
 		v2, _ := send("bare/reel", "--replaces", v1) // in which the patterns match nothing
 		v3, files := send("recut/reel", "--replaces", v2)
 		c.Omits(files, "pay.private")
@@ -109,7 +128,8 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 		"a namesake inside":            story("./job --exclude reel/office", "./job/job", "office"),
 		"another name":                 story("./job/reel --exclude office/fees", "./job/recut", "office"),
 		"another name of a part":       story(pack, "./job/recut ./job/notes --name Pack", "office"),
-		"one more part and a new name": story(pack, "./job/recut ./job/notes ./job/reel --name Box", ""),
+		"one more part and a new name": story(pack, "./job/recut ./job/notes ./job/reel --name Box", "reel/office"),
+		"a new name":                   story(pack, "./job/notes ./job/reel --name Box", ""),
 	})
 }
 
@@ -119,15 +139,15 @@ func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
 }
 
 func playMoves(t *testing.T, later bool) {
-	// The folder office/fees moves to the path to, or is deleted. Either way the correction has a new file.
+	// The folder office/fees moves to the path to, or is deleted. Either way the correction has a changed file.
 	story := func(pattern, to string) func(console.Console) {
 		return func(c console.Console) {
 			c.Write("reel/script.pdf", 10)
 			c.Write("reel/office/fees/pay.pdf", 10)
 			c.Write("reel/lab/fees/rates", 10)
 			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude", pattern).Delivery.String()
-			ct.Check(c, os.RemoveAll(c.Path("reel/office")))
-			c.Write("reel/notes.pdf", 10)
+			ct.Check(c, os.RemoveAll(c.Path("reel/office/fees")))
+			c.Write("reel/script.pdf", 11)
 			if later {
 				v1 = console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
 			}
@@ -137,12 +157,12 @@ func playMoves(t *testing.T, later bool) {
 					c.Write("reel/office/fees/pay.pdf", 0)
 				}
 				c.Write("reel/"+to+"/pay.pdf", 10)
-				suspect := to
-				if pattern == "*/fees" { // the folder that held it is met first
-					suspect = strings.TrimSuffix(to, "/fees")
+				asked := []string{"reel/" + to + "/pay.pdf"}
+				if later && pattern != "office/fees" && pattern != "*/fees" && pattern != "office/*" { // they leave the folder itself in
+					asked = append(asked, "reel/office/fees")
 				}
-				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "reel/"+suspect, "may be what it left out", "--no-exclude")
-				again = "--exclude pay.pdf"
+				asksAbout(c, "./reel --replaces "+v1, asked...)
+				again = "--no-exclude --exclude pay.pdf"
 			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1, again).Delivery.String())
 			c.Says(files, "script.pdf")
@@ -199,7 +219,7 @@ func TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName(t *testing.T) {
 		}),
 		"a folder that was away for a version": story(func(c console.Console, v1 string) (string, string) {
 			move(c, "reel/day1/private", "away")
-			c.Write("reel/notes.pdf", 10)
+			c.Write("reel/script.pdf", 11)
 			v2 := console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
 			move(c, "away", "reel/papers")
 			return v2, "reel/papers"
@@ -208,10 +228,18 @@ func TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName(t *testing.T) {
 			move(c, "reel/budget.xls", "reel/script.pdf")
 			return v1, "reel/script.pdf"
 		}),
+		"a file that was away for a version, in the place of one that was sent": story(func(c console.Console, v1 string) (string, string) {
+			move(c, "reel/budget.xls", "away")
+			c.Write("reel/script.pdf", 11)
+			v2 := console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
+			move(c, "away", "reel/script.pdf")
+			return v2, "reel/script.pdf: is what an earlier version left out"
+		}),
 		"a folder that is still left out": story(func(c console.Console, v1 string) (string, string) {
-			move(c, "reel/day1", "reel/monday")
+			move(c, "reel/day1/private", "reel/private")
 			ct.Check(c, os.Remove(c.Path("reel/budget.xls")))
-			c.Write("reel/notes.pdf", 10) // it may get the deleted file's inode
+			c.Write("saved", 11) // it may get the deleted file's inode
+			move(c, "saved", "reel/script.pdf")
 			return v1, ""
 		}),
 	})
@@ -220,6 +248,7 @@ func TestACorrectionDoesNotSendWhatWasLeftOutUnderANewName(t *testing.T) {
 func TestAFileThatWasSentDoesNotCountAsLeftOut(t *testing.T) {
 	playEach(t, map[string]func(console.Console){"with an excluded hard link": func(c console.Console) {
 		c.Write("reel/logo", 10)
+		c.Write("reel/notes", 9)
 		ct.Check(c, os.Link(c.Path("reel/logo"), c.Path("reel/logo.bak")))
 		latest := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude logo.bak").Delivery.String()
 		for size := range 2 {

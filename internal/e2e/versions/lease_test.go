@@ -19,8 +19,9 @@ func TestALeaseOnAVersionHoldsWhatItBorrows(t *testing.T) {
 		slow := s.carol.Start(s.Context(), "receive", v2.id, "--out", s.TempDir(), "--limit", "20kB")
 		time.Sleep(10 * time.Second)
 		s.receive(s.bob, v2.id, s.TempDir())
+		time.Sleep(5 * time.Second)
+		equal(s, "the first is released under her download", s.status(s.alice, v1.id).Released, false)
 		ct.Check(s, slow.Wait().Err())
-		equal(s, "the first is released at her receipt", s.status(s.alice, v1.id).Released, false)
 		s.awaitEmptyRelays()
 	})
 }

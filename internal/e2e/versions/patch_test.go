@@ -19,6 +19,9 @@ import (
 // little is what a correction may move, all fixed costs included. The reel has three times as much.
 const little = frames * frameBytes / 3
 
+// furtherFrame is what a frame adds that has changed besides a correction: the two pieces that it lies in, with parity.
+const furtherFrame = 2 * 84 << 10 * 21 / 16
+
 func (s *studio) atMost(what string, got, most int64) {
 	s.Helper()
 	if got > most {
@@ -29,9 +32,14 @@ func (s *studio) atMost(what string, got, most int64) {
 // patch sends the next version, and ends the test unless that borrows from lender.
 func (s *studio) patch(replaced, lender handoff, flags ...string) handoff {
 	s.Helper()
+	return s.patchWithin(little, replaced, lender, flags...)
+}
+
+func (s *studio) patchWithin(most int64, replaced, lender handoff, flags ...string) handoff {
+	s.Helper()
 	sent := s.send(append(flags, "--replaces", replaced.id)...)
 	equal(s, "its lender", sent.BorrowsFrom, lender.Delivery)
-	s.atMost("uploaded", sent.SentBytes, little)
+	s.atMost("uploaded", sent.SentBytes, most)
 	return sent
 }
 
@@ -128,10 +136,8 @@ func TestTheEarlierVersionMayEndAtAnyStage(t *testing.T) {
 			s.edit("expire", id, "--expires", "1s")
 		},
 		baton.Delivered: func(s *studio, id string, justBefore func()) {
-			leaseEnds := time.Now().Add(ct.Lease) // or a few round trips later
-			s.run(s.bob, []string{"receive", id, "--out", s.TempDir()})
-			time.Sleep(time.Until(leaseEnds))
 			justBefore()
+			s.run(s.bob, []string{"receive", id, "--out", s.TempDir()})
 		},
 	}
 	for state, end := range endings {
@@ -260,7 +266,7 @@ func TestARerunNoticesAChangeAmongTheBorrowedBytes(t *testing.T) {
 		before := ct.Must(os.Stat(path))(s).ModTime()
 		s.render(frame(12))
 		ct.Check(s, os.Chtimes(path, before, before))
-		s.receive(s.bob, s.patch(v1, v1).id, s.TempDir())
+		s.receive(s.bob, s.patchWithin(little+furtherFrame, v1, v1).id, s.TempDir())
 		equal(s, "the first try", s.status(s.alice, id).State, baton.Cancelled)
 	})
 }
@@ -308,7 +314,7 @@ func TestAPatchNeverMixesTwoStatesOfItsSource(t *testing.T) {
 				ct.Check(s, os.Chtimes(path, before, before))
 				ct.Fails(s, sending.Wait(), 5, "the source changed")
 				equal(s, "the first is replaced", s.status(s.bob, v1.id).Replaced(), false)
-				s.receive(s.bob, s.patch(v1, v1).id, s.TempDir())
+				s.receive(s.bob, s.patchWithin(little+furtherFrame, v1, v1).id, s.TempDir())
 			})
 		})
 	}

@@ -43,7 +43,7 @@ func TestEveryoneSeesThatADeliveryIsReplacedAndTheSenderSeesWhoHasWhich(t *testi
 		s.edit("report", v1.id, "--out", page)
 		html, table := string(ct.Must(os.ReadFile(page))(s)), string(ct.Must(os.ReadFile(strings.TrimSuffix(page, "html")+"csv"))(s))
 		equal(s, "the report names the later version", strings.Contains(html, "Who has which version") && strings.Contains(html, v2.id), true)
-		equal(s, "rows with version 2", strings.Count(table, ",1,"+v2.id+",2,,\r\n"), 1)
+		equal(s, "rows with version 2", strings.Count(table, ",1,"+v2.id+",2,,,false,\r\n"), 1)
 	})
 }
 
@@ -119,7 +119,8 @@ func TestALinksOwnerNeedsNoNewLinkAndAnUnusedOneKeepsItsTerms(t *testing.T) {
 		phrase := filepath.Join(s.TempDir(), "phrase")
 		s.write(phrase, v2.Links[0].Passphrase)
 		s.receive(s.guest(), v2.Links[0].Secret, s.TempDir(), "--link-passphrase-file", phrase)
-		equal(s, "who has which", whoHas(s.status(s.alice, v1.id)), "North=2 South=2")
+		equal(s, "who has which", whoHas(s.status(s.alice, v2.id)), "North=2 South=2")
+		equal(s, "the same beside the link that nobody has used", whoHas(s.status(s.alice, v1.id)), "North=2 South=0 South=2")
 	})
 }
 

@@ -77,8 +77,9 @@ func truthOf(s baton.Status) truth {
 	return truth{string(s.Standing), fmt.Sprintf("%d of %d", complete, named), sorted(houses)}
 }
 
-// expect compares the report, its table, the commands' text and JSON, a proof and the Go package.
-func (s story) expect(want truth) {
+// expect compares the report, its table, the commands' text and JSON, a proof and the Go package. listed is
+// what a list adds to the state.
+func (s story) expect(want truth, listed ...string) {
 	s.Helper()
 	page, rows := s.report()
 	var houses []string
@@ -96,7 +97,7 @@ func (s story) expect(want truth) {
 		has("the report", page, want.signed+" recipient"),
 		ct.Want("the report's headline of Delivered", strings.Contains(page, "<strong>Delivered."), want.state == "delivered"),
 		has("status", status, "state "+want.state),
-		has("sent", s.says("sent"), want.state+" "+want.signed),
+		has("sent", s.says("sent"), strings.Join(append([]string{want.state}, listed...), ", ")+" "+want.signed),
 		has("proof", s.says("proof", s.id, "--out", proof), "as "+want.state),
 		has("verify", s.says("verify", proof, "--network", s.NetworkFile), "state "+want.state)))
 	for house := range strings.FieldsSeq(want.houses) {
@@ -139,7 +140,7 @@ func TestEveryViewAgreesOnHowRecipientsStand(t *testing.T) {
 		s.do(alice, "status", "--wait", "--exec", script)
 		ct.Check(t, ct.Want("the events", told(), "handed_off collected revoked collected signed delivered"))
 		s.do(alice, "cancel")
-		s.expect(truth{"delivered", "1 of 1", "North:complete North:revoked"})
+		s.expect(truth{"delivered", "1 of 1", "North:complete North:revoked"}, "deleted")
 	})
 
 	t.Run("two of a team sign", func(t *testing.T) {

@@ -103,7 +103,7 @@ func TestAFirstStartTakesOnePlaceOfASharedInvite(t *testing.T) {
 	run := func(name string) []string {
 		return []string{"relay", "run", "--dir", filepath.Join(top, name), "--invite", invite, "--capacity", "1GB", "--uplink", "100Mbit", "--addr", newHost()}
 	}
-	ct.Fails(t, g.try(run("a")[:6]...), 2, "needs --capacity and --uplink")
+	ct.Fails(t, g.try(run("a")[:6]...), 2, "needs --capacity")
 	for i, name := range []string{"a", "b"} {
 		relay := g.Operator().Start(t.Context(), run(name)...)
 		t.Cleanup(func() { relay.Kill() })

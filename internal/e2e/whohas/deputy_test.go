@@ -47,6 +47,7 @@ func (m *model) depute(how string) int {
 	}
 	m.everDeputed = true
 	for _, d := range m.deliveries {
+		d.removedSince = d.removedSince || d.appointed && !m.deputed
 		d.appointed = d.appointed || m.deputed && !d.released
 	}
 	return exitDone

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The model follows docs/reference.md and docs/record.md, and uses none of baton's code.
+// The model follows docs/reference.md and docs/design/record.md, and uses none of baton's code.
 
 // The exit codes of docs/scripting.md.
 const (
@@ -70,6 +70,7 @@ type delivery struct {
 	settled, expiresFrom time.Time // no later than when the two terms began
 	cancelled, released  bool
 	appointed            bool // the deputy has been given its keys
+	removedSince         bool // she has been removed since then, and can no longer cancel
 	usedOnly             bool
 	withdrawn            map[string]bool // the model's
 }
@@ -361,6 +362,9 @@ func (m *model) setTerm(verb string, term time.Duration) int {
 
 func (m *model) cancel() int {
 	d := m.current
+	if m.byDeputy && d.removedSince && !d.cancelled && !d.released {
+		return exitFailed
+	}
 	d.cancelled = d.cancelled || !d.released
 	return exitDone
 }

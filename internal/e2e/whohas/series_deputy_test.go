@@ -61,6 +61,9 @@ func (p *seriesPlay) turnDeputy() {
 		}
 	case p.deputed && p.random.IntN(8) == 0:
 		p.must(exitDone, sender, "deputy", "remove", p.deputy)
+		for _, v := range p.series {
+			v.removedSince = v.appointed
+		}
 	default:
 		return
 	}
@@ -69,7 +72,7 @@ func (p *seriesPlay) turnDeputy() {
 
 // editor returns who makes an edit of v. Where the deputy has no right to it, she may first try in vain.
 func (p *seriesPlay) editor(v *version, args ...string) string {
-	if p.deputy == "" || p.random.IntN(4) == 0 {
+	if p.deputy == "" || p.random.IntN(4) == 0 || p.manages(v) && v.removedSince && args[0] == "cancel" {
 		return sender
 	} else if p.manages(v) {
 		return p.deputy

@@ -23,8 +23,9 @@ type version struct {
 	turn    map[string]int  // counts the edits of the series, up to the last one of that person here
 	added   map[string]bool // whose last naming is not the send's
 
-	appointed bool            // the deputy is
-	deputys   map[string]bool // whose last naming is hers
+	appointed    bool            // the deputy is
+	removedSince bool            // she has been removed since then, and can no longer cancel
+	deputys      map[string]bool // whose last naming is hers
 
 	uploading, keepsNothing       bool
 	cancelled, timedOut, released bool

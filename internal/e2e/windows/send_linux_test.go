@@ -42,6 +42,15 @@ func TestAHouseOnWindowsSendsAndReceivesAsItTypes(t *testing.T) {
 	}
 	ct.Check(t, ct.Want("another program saves it afterwards", saves(), true))
 
+	treetest.Write(t, drive, treetest.Files{"dailies/A001/Clips/1.mxf": "one"})
+	autosend := func() cluster.Result {
+		return run("autosend", `C:\dailies`, "--to", c.User("alice").ID, "--copies", "1", "--quiet", "0", "--once", "--when", `Clips\*.mxf`)
+	}
+	ct.Check(t, ct.Want("a card goes", strings.Contains(autosend().Stdout, "handed_off: A001"), true))
+	ct.Check(t, ct.Want("what a second run says", autosend().Stdout, ""))
+	treetest.Write(t, drive, treetest.Files{"dailies/A001/Clips/2.mxf": "two"})
+	ct.Check(t, ct.Want("a late clip follows", strings.Contains(autosend().Stdout, "version 2"), true))
+
 	trailer := treetest.Write(t, t.TempDir(), treetest.Files{"Trailer v1/audio/mix.wav": "mix", "Trailer v1/TC 01:00.txt": "cue"}) + "/Trailer v1"
 	id := ct.Must(cluster.Last[cluster.Transfer](c.User("alice").JSON(ctx, "send", trailer, "--to", me, "--copies", "1")))(t).Delivery
 	if part := run("receive", id, "--out", `C:\Incoming`, "--only", `audio\mix.wav`); !strings.Contains(part.Stdout, `C:\Incoming\Trailer v1`) {

@@ -126,7 +126,7 @@ func (t *task) piece(column int) frame.Piece {
 // New returns a builder with nothing to do.
 func New(config Config) *Builder {
 	return &Builder{
-		Config: config, sums: share.NewPool(tuning.BuildBytes / 2), inputs: share.NewPool(tuning.BuildBytes / 2), offered: map[frame.Lot][]identity.ID{},
+		Config: config, sums: share.NewPool(tuning.SumBytes), inputs: share.NewPool(tuning.BuildBytes - tuning.SumBytes), offered: map[frame.Lot][]identity.ID{},
 		// Allow many busy flows, since each input comes from a different relay, and memory already bounds the
 		// inputs.
 		sched: sched.New(sched.Config{

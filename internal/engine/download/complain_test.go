@@ -1,10 +1,16 @@
 package download_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
+	"baton/internal/lab/seeded/world"
 )
 
 func TestOnlyAHolderThatRefusesForLongIsReportedAndOnlyOnce(t *testing.T) {
@@ -44,7 +50,7 @@ func TestOnlyAHolderThatIsSilentForLongIsReported(t *testing.T) {
 }
 
 func TestAnOutageOfAllHoldersAccusesNone(t *testing.T) {
-	for begins := 2 * time.Second; begins < 30*time.Second; begins += 4 * time.Second {
+	for begins := 2 * time.Second; begins < 30*time.Second; begins += long.Or(time.Second, 4*time.Second) {
 		r := small(t, 24)
 		r.setLine(0.1*mbit, time.Second)
 		for _, m := range r.relays {
@@ -64,5 +70,67 @@ func TestHoldersThatAllAnswerOnlyPingsAreReported(t *testing.T) {
 	}
 	if r.fetch(10 * time.Minute); len(r.complaints) != len(r.relays) {
 		t.Errorf("it reports %v", r.complaints)
+	}
+}
+
+// In each seed, one holder has a fault and another is sound but unlucky. Two more serve a download of many minutes.
+func TestAHolderIsReportedOnlyIfItKeepsBackWhatTheKeepersCountOn(t *testing.T) {
+	faults := map[string]func(*relay){
+		"is always busy":         func(m *relay) { m.refusal = wire.Busy },
+		"denies having its lots": func(m *relay) { m.refusal = wire.Unknown },
+		"calls its lots damaged": func(m *relay) { m.damaged = true },
+		"answers only pings":     func(m *relay) { m.crawl, m.mute = always, true },
+		"hangs up":               func(m *relay) { m.hangsUp = true },
+	}
+	mishaps := map[string]func(*rig, *relay){
+		"is slow":           func(r *rig, m *relay) { m.delay = time.Duration(2+r.Rand.IntN(20)) * time.Second },
+		"has lost its lots": func(r *rig, m *relay) { m.lost = delivery.Lots(r.Rand.Perm(r.g.Lots())...) },
+	}
+	faultNames, mishapNames := slices.Sorted(maps.Keys(faults)), slices.Sorted(maps.Keys(mishaps))
+	for seed := range long.Or(40, 10) {
+		r := newRigIn(t, world.New(uint64(seed), world.Regions(near)), shape(64<<10, 8, 2, 240, 6), 4)
+		fault, mishap := faultNames[seed%len(faults)], mishapNames[seed%len(mishaps)]
+		r.scale = []int{1, 10}[seed/10%2]
+		for lot := range r.holders {
+			r.holders[lot] = r.relays
+		}
+		r.setLine(1*mbit, 200*time.Millisecond)
+		faults[fault](r.relays[0])
+		mishaps[mishap](r, r.relays[1])
+		if end := r.fetch(time.Hour); end.err != nil || len(r.complaints) != 1 || r.complaints[0] != r.relays[0].ID {
+			t.Errorf("seed %d, in which %s %s and %s %s: the download ends with %v after %s, and reports %v",
+				seed, r.relays[0].ID.Short(), fault, r.relays[1].ID.Short(), mishap, end.err, end.took, r.complaints)
+		}
+	}
+}
+
+func TestADownloadThatWaitsForLostLotsReportsNobody(t *testing.T) {
+	r := small(t, 3)
+	for _, m := range r.relays {
+		m.lost = delivery.Lots(1, 2, 3)
+	}
+	if r.unheard = true; r.fetch(20*time.Minute).err == nil || len(r.complaints) > 0 {
+		t.Errorf("it reports %v", r.complaints)
+	}
+}
+
+// The flows to both holders move no bytes and always owe some, yet no request waits long enough to stall.
+func TestALateRefusalCountsLikeAPromptOne(t *testing.T) {
+	answers := []*wire.Refusal{nil, wire.Busy.Refuse("not now"), wire.Unknown.Refuse("lost")}
+	for seed := range long.Or(12, 3) {
+		r := newRigIn(t, world.New(uint64(seed), world.Regions(near)), shape(64<<10, 8, 2, 240, 6), 4)
+		for lot := range r.holders {
+			r.holders[lot] = r.relays
+		}
+		r.setLine(1*mbit, 200*time.Millisecond)
+		liar, honest, answer := r.relays[0], r.relays[1], answers[seed%len(answers)]
+		liar.delay, liar.allAtOnce = time.Duration(2+r.Rand.IntN(24))*time.Second, seed/len(answers)%2 == 0
+		liar.giveUp = func() *wire.Refusal { return answer }
+		honest.delay, honest.lost = time.Duration(1+r.Rand.IntN(8))*time.Second, delivery.Lots(r.Rand.Perm(r.g.Lots())...)
+		honest.giveUp = func() *wire.Refusal { return wire.Unknown.Refuse("lost") }
+		if end := r.fetch(time.Hour); end.err != nil || !slices.Equal(r.complaints, []identity.ID{liar.ID}) {
+			t.Errorf("seed %d, with %v after %s: the download ends with %v; it reports the liar: %t, and the honest holder, which takes %s: %t",
+				seed, answer, liar.delay, end.err, slices.Contains(r.complaints, liar.ID), honest.delay, slices.Contains(r.complaints, honest.ID))
+		}
 	}
 }

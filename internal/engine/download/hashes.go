@@ -187,7 +187,7 @@ func (m *Machine) proveByRebuilding(s *stripe) {
 			m.awaitHashes(l)
 		}
 		if l.unsure != nil && l.hashless {
-			l.probes = delivery.FirstRows(len(l.unsure)).Without(l.seen)
+			l.probes = l.probes.Union(delivery.FirstRows(len(l.unsure)).Without(l.seen).Without(l.need))
 			m.need(l, l.probes)
 		}
 	}

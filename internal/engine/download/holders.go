@@ -27,12 +27,9 @@ type relay struct {
 	refusing time.Time // since when it has answered, and only with refusals
 	refused  time.Time // when it last refused; time in which this machine slept is no evidence
 	shunned  bool      // it has sent wrong bytes, and is only a last resort
-	denials  int       // its refusals of any kind, since it last gave a piece
-	denying  time.Time // when the first of those came
-	reported bool      // the keepers were told that it does not serve
-	silence  silence
-	audited  time.Time
-	pinged   time.Time
+	evidence
+	audited time.Time
+	pinged  time.Time
 }
 
 // A holding is one relay's claim to an open lot.
@@ -158,7 +155,7 @@ func (m *Machine) down(r *relay, err error) {
 // refused records a holder's refusal. It tells a holder that admits to having no good copy from a holder that only
 // puts the request off.
 func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.Refusal) {
-	m.noteDenial(r)
+	m.noteDenial(r, l.name.Index, refusal)
 	switch h := l.holding(r); {
 	case h != nil && refusal.Code == wire.Unknown:
 		h.gone, h.barred = true, delivery.FirstRows(delivery.MaxRows)
@@ -197,7 +194,8 @@ func (m *Machine) blame(l *lot, r *relay, rows delivery.RowSet) {
 
 // credit notes that r gave a piece of l that passed its check.
 func (l *lot) credit(r *relay, row int) {
-	r.refusing, r.denials = time.Time{}, 0
+	r.refusing = time.Time{}
+	r.served()
 	if h := l.holding(r); h != nil {
 		h.gone = false
 		h.wrong.Remove(row)

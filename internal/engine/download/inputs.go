@@ -22,7 +22,7 @@ func (m *Machine) supplyOf(l *lot, row int, unread []int) supply {
 		return coming
 	case l.need.Has(row):
 		return unusable
-	case m.isLocal(l, row) && !slices.Contains(unread, l.column) && (!l.hashless || l.seen.Has(row) || m.isImplied(l, row)):
+	case m.isLocal(l, row) && !l.unread.Has(row) && !slices.Contains(unread, l.column) && (!l.hashless || l.seen.Has(row) || m.isImplied(l, row)):
 		return onDisk
 	case l.failed.Has(row) || !m.mayGive(l, row):
 		return unusable

@@ -37,6 +37,10 @@ type (
 		Held  Pieces // pieces that are or were on the disk; a [rebuild.Fold] may read them back
 		First int    // the stripe to begin with, after a [Prepare]; those before it come last
 		Check bool   // a [Check] is due, beside the fetching
+		// Horizon, after a [Prepare], is how many bytes the destination can take from the start of the oldest missing
+		// piece on. It always takes that piece. 0 is no limit. With a limit, First does not count, and each [Check]
+		// comes before the fetching.
+		Horizon int64
 	}
 
 	// Collect puts "collected" on record, and gets the package key.
@@ -65,7 +69,7 @@ type (
 		Buffer machine.Buffer // the job may overwrite it
 		Bytes  int            // the bytes in Buffer; fewer than a sealed piece has, if the rest is padding
 		// Hash is nil for a rebuilt piece whose lot's hashes no holder gives. The
-		// machine checks the lot's root before [Commit].
+		// machine checks the lot's root before [Commit]. See also [Config.OnlyProven].
 		Hash    *digest.Hash
 		Discard bool // only its hash is wanted
 	}
@@ -108,6 +112,7 @@ type (
 		Partial      bool           // the roster or the roll call could not be had
 		Unheard      bool           // some relay is silent or away, and repair may have given it lots
 		Silent, Away []network.Peer // such relays, on the roster and off it, as far as they are known
+		Listed       []Holder       // what the keepers answered, if they did
 		Released     error          // proves that the relays have deleted the delivery
 	}
 
@@ -119,7 +124,7 @@ type (
 		First bool // the user has not been warned of this relay
 	}
 
-	// Complain tells the keepers of a holder that has given only refusals or silence for long. It has no event.
+	// Complain tells the keepers of a holder that keeps back what they count on. It has no event.
 	Complain struct {
 		machine.Work
 		Holder identity.ID
@@ -129,6 +134,7 @@ type (
 	Report struct {
 		machine.Work
 		Waiting string
+		Hint    string // the user's next step, if the cause is known not to be on this side
 	}
 )
 

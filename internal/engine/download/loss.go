@@ -21,6 +21,11 @@ import (
 // an everyday event.
 const leastRefuters = 2
 
+const (
+	lostVerdict = "the delivery is " + string(placement.Lost) + ": " + custody.LostText + "; "
+	healHint    = "what has arrived is kept: ask the sender to run `baton heal`, which uploads what is missing; then run this command again"
+)
+
 // An outlook is what may still be hoped of a piece's holders, best first.
 type outlook int
 
@@ -98,8 +103,9 @@ func (m *Machine) judge(whole bool) {
 	case s.lost >= lossRounds && loss != nil && !m.retrying():
 		m.finish(loss)
 	case whole && m.now.Sub(s.waitedSince) >= timeout:
-		m.finish(fault.WithHint(fault.Later.Errorf("gave up after %s: %s", timeout.Round(time.Second), waiting),
-			"what has arrived is kept: run the same command to go on from here, or ask the sender to send it again"))
+		m.finish(fault.WithHint(fault.Later.Errorf("gave up after %s: %s", timeout.Round(time.Second), waiting), healHint))
+	case strings.HasPrefix(waiting, lostVerdict):
+		m.out.Add(Report{Waiting: waiting, Hint: healHint})
 	default:
 		m.out.Add(Report{Waiting: waiting})
 	}
@@ -137,7 +143,7 @@ func (m *Machine) loss(l *lot, row int) error {
 		return fault.Integrity.Errorf("%s can't be recovered, and too little of its row is left to rebuild it: %s", m.name(l, row), l.account(row))
 	case own >= evaded && beyondRepair(evaded):
 		err := fault.Integrity.Errorf("%s is probably lost: copies of it and of its row are bad, and the last holder keeps refusing: %s", m.name(l, row), l.account(row))
-		return fault.WithHint(err, "ask the sender to send it again, or run the same command later to go on from here")
+		return fault.WithHint(err, healHint)
 	}
 	return nil
 }
@@ -172,7 +178,7 @@ func (m *Machine) verdict(l *lot, row int) string {
 	if s := &m.search; !s.unheard || len(s.silent) > 0 || given(l) || len(slices.DeleteFunc(slices.Clone(l.stripe.lots), given)) <= m.g.Parity {
 		return ""
 	}
-	return fmt.Sprintf("the delivery is %s: %s; ", placement.Lost, custody.LostText)
+	return lostVerdict
 }
 
 // awaited names some of the relays that were not heard.

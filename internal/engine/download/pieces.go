@@ -49,6 +49,12 @@ func (p *Pieces) addAll(other Pieces) {
 	}
 }
 
+func (p *Pieces) removeAll(other Pieces) {
+	for i := range min(len(p.words), len(other.words)) {
+		p.words[i] &^= other.words[i]
+	}
+}
+
 // firstFrom returns the lowest piece in p that is not below from.
 func (p Pieces) firstFrom(from int) (index int, ok bool) {
 	for i := from / 64; i < len(p.words); i++ {

@@ -19,22 +19,27 @@ func TestRandomFaultsEndInTheRightPieces(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			g := shape(16<<10<<random.IntN(3), 2+random.IntN(7), 1+random.IntN(3), 1+random.IntN(12), 1+random.IntN(6))
-			g.ListingBytes += random.Int64N(int64(g.PieceBytes)) * int64(random.IntN(2))
-			g.ContentBytes -= random.Int64N(min(g.ContentBytes, int64(2*g.PieceBytes)))
-			r := newRig(t, g, 3+random.IntN(6), near<<random.IntN(4))
-			r.writeTime = time.Duration(random.IntN(3)) * 100 * time.Millisecond
-			for _, m := range r.relays {
-				r.spoilForAWhile(m, random)
-			}
-			for stripe := range g.Stripes() {
-				for range random.IntN(g.Parity + 1) {
-					r.holders[g.Lot(stripe, random.IntN(g.Width()))] = nil
-				}
-			}
+			r := randomRig(t, random)
 			r.fetch(10*time.Minute, r.randomPart(random)...).mustSucceed(t, 3*time.Minute, 1000)
 		})
 	}
+}
+
+func randomRig(t *testing.T, random *rand.Rand) *rig {
+	g := shape(16<<10<<random.IntN(3), 2+random.IntN(7), 1+random.IntN(3), 1+random.IntN(12), 1+random.IntN(6))
+	g.ListingBytes += random.Int64N(int64(g.PieceBytes)) * int64(random.IntN(2))
+	g.ContentBytes -= random.Int64N(min(g.ContentBytes, int64(2*g.PieceBytes)))
+	r := newRig(t, g, 3+random.IntN(6), near<<random.IntN(4))
+	r.writeTime = time.Duration(random.IntN(3)) * 100 * time.Millisecond
+	for _, m := range r.relays {
+		r.spoilForAWhile(m, random)
+	}
+	for stripe := range g.Stripes() {
+		for range random.IntN(g.Parity + 1) {
+			r.holders[g.Lot(stripe, random.IntN(g.Width()))] = nil
+		}
+	}
+	return r
 }
 
 func (r *rig) spoilForAWhile(m *relay, random *rand.Rand) {

@@ -86,11 +86,22 @@ func (m *Machine) tend(s *stripe, row int) {
 	if failed {
 		if others, _ := m.choose(s, row, r.unread); hopeless || others != nil {
 			m.endRebuild(r)
+			r.stayStuck()
 			m.startRebuild(s, row, r.unread)
 			return
 		}
 	}
 	m.feed(r)
+}
+
+// stayStuck keeps the pieces of a rebuild that has failed from passing for inputs of the next. Their pulls are new,
+// and so don't look stuck yet. Two pieces of a stalled relay would take turns for ever as each other's input.
+func (r *rowRebuild) stayStuck() {
+	for _, column := range r.Recipe().Wanted {
+		if l := r.stripe.lots[column]; l.pulled.Has(r.row) {
+			l.stuck.Add(r.row)
+		}
+	}
 }
 
 // isOfUse reports whether a rebuild should go on for the sake of l. Until the rebuild has fetched something, it
@@ -185,6 +196,7 @@ func (m *Machine) folded(e rebuild.Folded) {
 			m.reject(a)
 		} else {
 			r.unread = append(r.unread, column)
+			m.noteUnread(r.stripe.lots[column], r.row)
 		}
 	}
 	if rebuilt == nil {

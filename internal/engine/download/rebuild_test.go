@@ -1,6 +1,8 @@
 package download_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -78,6 +80,18 @@ func TestAHolderThatServesInBurstsDoesNotRestartTheParity(t *testing.T) {
 	}
 	pause()
 	r.fetch(time.Hour).mustSucceed(t, 18*time.Second, 0.025)
+}
+
+// With these seeds, two pieces of one row are only with a relay that sends a byte a second.
+func TestTwoStalledPiecesDoNotWaitForEachOther(t *testing.T) {
+	for _, seed := range []uint64{2344, 3242} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			r := randomRig(t, random)
+			r.stallALot(random)
+			r.fetch(10*time.Minute, r.randomPart(random)...).mustSucceed(t, 3*time.Minute, 1000)
+		})
+	}
 }
 
 func TestTheListingIsRebuiltFromItsRow(t *testing.T) {

@@ -51,6 +51,7 @@ type rig struct {
 	relays  []*relay
 	holders [][]*relay // by lot
 
+	room        room
 	first       int
 	falseParity bool
 	unheard     bool
@@ -149,7 +150,7 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 
 func (r *rig) newMachine(whole bool) *download.Machine {
 	return download.New(download.Config{
-		Geometry: r.g, Copies: 3, Timers: network.DefaultTimers(max(r.scale, 1)), Limit: r.user.Line().Limit, Listed: !whole, Whole: whole,
+		Geometry: r.g, Copies: 3, Timers: network.DefaultTimers(max(r.scale, 1)), Limit: r.user.Line().Limit, Listed: !whole, Whole: whole, OnlyProven: r.room.onlyProven,
 		IsRoot: func(lot int, hashes []digest.Hash) bool { return slices.Equal(hashes, hashesOf(r.g, lot)) },
 	})
 }
@@ -169,7 +170,7 @@ func (r *rig) do(job machine.Job) {
 	case download.Search:
 		r.searches[j.Reach]++
 		tell(r.find(j.Reach))
-		tell(download.Searched{Unheard: r.unheard})
+		tell(download.Searched{Unheard: r.unheard, Listed: r.listed(j.Reach)})
 	case download.Audit:
 		r.relays[slices.IndexFunc(r.relays, func(m *relay) bool { return m.ID == j.Peer.ID })].audits++
 		if j.First {
@@ -188,12 +189,15 @@ func (r *rig) do(job machine.Job) {
 }
 
 func (r *rig) step(job machine.Job) machine.Event {
-	switch job.(type) {
+	switch j := job.(type) {
 	case download.Prepare:
+		if r.room.onlyProven && !j.Proven {
+			r.t.Error("the destination is opened for a listing that is not proven")
+		}
 		if r.refuse != nil {
 			return download.Ended{Err: r.refuse}
 		}
-		plan := download.Plan{First: r.first, Held: r.kept, Check: r.kept.Len() > 0}
+		plan := download.Plan{First: r.first, Held: r.kept, Check: r.kept.Len() > 0, Horizon: int64(r.room.pieces * r.g.PieceBytes)}
 		for index := range r.g.Pieces() {
 			if r.kept.Has(index) {
 				r.got[index] = !r.rotten.Has(index)
@@ -229,6 +233,7 @@ func (r *rig) take(job download.Take) download.Taken {
 	if r.got[job.Index] || job.Index >= r.g.ListingPieces() && !slices.Contains(r.steps, "Collect") {
 		r.t.Errorf("piece %d is written twice, or before the key has come", job.Index)
 	}
+	r.checkRoom(job)
 	r.got[job.Index], taken.Held = right, true
 	r.written, r.writtenAt = append(r.written, job.Index), append(r.writtenAt, r.Elapsed())
 	return taken
@@ -238,7 +243,7 @@ func (r *rig) fold(job rebuild.Fold) rebuild.Folded {
 	done := rebuild.Folded{Row: job.Row}
 	for _, part := range job.Parts {
 		piece := job.Recipe.Piece(part.Column)
-		right := r.got[r.g.Index(piece.Lot.Index, piece.Row)] || part.Hash == nil
+		right := r.canRead(r.g.Index(piece.Lot.Index, piece.Row)) || part.Hash == nil
 		if part.Buffer != 0 {
 			right = r.user.Buffer(part.Buffer).Verify(piece, r.g.SealedBytes())
 		}
@@ -267,6 +272,18 @@ func (r *rig) find(reach download.Reach) (found download.Found) {
 	return found
 }
 
+// listed returns what the keepers say, who know of the lots that honest relays have lost.
+func (r *rig) listed(reach download.Reach) (holders []download.Holder) {
+	for _, h := range r.find(reach).Holders {
+		m := r.relays[slices.IndexFunc(r.relays, func(m *relay) bool { return m.ID == h.Peer.ID })]
+		if r.Elapsed() > network.DefaultTimers(max(r.scale, 1)).Probe {
+			h.Lots = h.Lots.Without(m.lost)
+		}
+		holders = append(holders, h)
+	}
+	return holders
+}
+
 func hashesOf(g geometry.Geometry, lot int) (hashes []digest.Hash) {
 	for row := range g.LotRows(lot) {
 		hashes = append(hashes, hashOf(frame.Piece{Lot: frame.Lot{Index: lot}, Row: row}))
@@ -282,6 +299,11 @@ type relay struct {
 	crawl       func(lot, row int) bool // a byte a second
 	mute        bool                    // not even that
 	damaged     bool                    // it gives hashes, and admits that each piece is bad
+	lost        delivery.LotSet         // since the handoff
+	delay       time.Duration           // of each request for a piece, in its queue
+	giveUp      func() *wire.Refusal    // its answer after that delay, if it then sends no bytes
+	allAtOnce   bool                    // it answers its whole queue when the first request is due
+	hangsUp     bool                    // when it is asked for a piece
 	refusal     wire.Code
 	hashes      func(lot int) []digest.Hash // nil from it is no answer
 	hiddenBelow download.Reach
@@ -290,11 +312,13 @@ type relay struct {
 
 	budget   machine.Budget
 	crawling []crawl
+	queued   []crawl
 }
 
 type crawl struct {
 	conn machine.Conn
 	frame.Range
+	due time.Time
 }
 
 type fill struct {
@@ -304,7 +328,7 @@ type fill struct {
 }
 
 func (m *relay) start() {
-	m.budget, m.crawling = machine.Budget{Limit: 1 << 30}, nil
+	m.budget, m.crawling, m.queued = machine.Budget{Limit: 1 << 30}, nil, nil
 	m.Start(m, func(job machine.Job) {
 		f := job.(fill)
 		m.Buffer(f.buffer).Put(0, f.Range, m.garble == nil || !m.garble(f.Lot.Index, f.Row))
@@ -314,7 +338,7 @@ func (m *relay) start() {
 func (m *relay) Step(now time.Time, event machine.Event, out *machine.Effects) {
 	switch e := event.(type) {
 	case machine.Got:
-		m.answer(e.Conn, e.Frame, out)
+		m.answer(now, e.Conn, e.Frame, out)
 	case machine.Tick:
 		for i := range m.crawling {
 			c := &m.crawling[i]
@@ -322,12 +346,20 @@ func (m *relay) Step(now time.Time, event machine.Event, out *machine.Effects) {
 			c.Offset, c.Length = c.Offset+1, c.Length-1
 		}
 	}
-	if len(m.crawling) > 0 {
+	all := m.allAtOnce && len(m.queued) > 0 && !now.Before(m.queued[0].due)
+	for ; len(m.queued) > 0 && (all || !now.Before(m.queued[0].due)); m.queued = m.queued[1:] {
+		if c := m.queued[0]; m.giveUp != nil {
+			out.Add(machine.Send{Conn: c.conn, Frame: frame.Lack{Range: c.Range, Refusal: m.giveUp()}})
+		} else {
+			m.send(c.conn, c.Range, out)
+		}
+	}
+	if len(m.crawling)+len(m.queued) > 0 {
 		out.Wake(now.Add(time.Second))
 	}
 }
 
-func (m *relay) answer(conn machine.Conn, got frame.Frame, out *machine.Effects) {
+func (m *relay) answer(now time.Time, conn machine.Conn, got frame.Frame, out *machine.Effects) {
 	reply := func(f frame.Frame) { out.Add(machine.Send{Conn: conn, Frame: f}) }
 	switch f := got.(type) {
 	case frame.Ping:
@@ -336,22 +368,29 @@ func (m *relay) answer(conn machine.Conn, got frame.Frame, out *machine.Effects)
 		switch {
 		case m.refusal != "":
 			reply(frame.Lack{Range: f.Range, Refusal: m.refusal.Refuse("not now")})
+		case m.lost.Has(f.Range.Lot.Index) && m.giveUp == nil:
+			reply(frame.Lack{Range: f.Range, Refusal: wire.Unknown.Refuse("lost")})
+		case m.hangsUp:
+			out.Add(machine.Close{Conn: conn})
+		case m.delay > 0:
+			m.queued = append(m.queued, crawl{conn, f.Range, now.Add(m.delay)})
 		case m.damaged:
 			reply(frame.Lack{Range: f.Range, Refusal: wire.Conflict.Refuse("damaged")})
 		case m.crawl != nil && m.crawl(f.Range.Lot.Index, f.Range.Row):
 			if !m.mute {
-				m.crawling = append(m.crawling, crawl{conn, f.Range})
+				m.crawling = append(m.crawling, crawl{conn: conn, Range: f.Range})
 			}
 		default:
 			m.send(conn, f.Range, out)
 		}
 	case frame.Cancel:
-		m.crawling = slices.DeleteFunc(m.crawling, func(c crawl) bool {
+		cancel := func(c crawl) bool {
 			if c.conn == conn && c.Piece == f.Piece {
 				reply(frame.Lack{Range: c.Range})
 			}
 			return c.conn == conn && c.Piece == f.Piece
-		})
+		}
+		m.crawling, m.queued = slices.DeleteFunc(m.crawling, cancel), slices.DeleteFunc(m.queued, cancel)
 	case frame.WantHashes:
 		switch {
 		case m.refusal != "":

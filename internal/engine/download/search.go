@@ -75,6 +75,9 @@ func (m *Machine) searched(e Searched) {
 	if s.reach == Everyone {
 		s.unheard, s.silent, s.away = e.Unheard, e.Silent, e.Away
 	}
+	if len(e.Listed) > 0 {
+		m.noteListed(e.Listed)
+	}
 	s.keepersAt = m.now
 	s.notBefore = m.now.Add(min(tuning.SearchPause<<min(s.inVain, 8), tuning.LongWait))
 	if s.blocked {
@@ -92,7 +95,7 @@ func (m *Machine) forgive() {
 		m.search.forgivenAt = m.now
 	}
 	for l := range m.openLots() {
-		l.failed = delivery.RowSet{}
+		l.failed, l.unread = delivery.RowSet{}, delivery.RowSet{}
 		for _, h := range l.holders {
 			if m.search.blocked || !h.gone {
 				h.denied, h.barred = false, h.barred.Intersect(h.wrong)

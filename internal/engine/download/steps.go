@@ -61,13 +61,22 @@ func (m *Machine) anyUnproven() bool { return slices.ContainsFunc(m.stripes, (*s
 
 func (m *Machine) plan(p Plan) {
 	if m.step == preparing {
-		m.first = p.First
-		m.dropEarly(p.Fetch)
+		if p.Horizon > 0 {
+			m.horizon.pieces = int(max(min(p.Horizon/int64(m.g.PieceBytes), int64(m.g.Pieces())), 1))
+			m.dropEarly(Pieces{})
+		} else {
+			m.first = p.First
+			m.dropEarly(p.Fetch)
+		}
 		m.out.Add(Collect{})
 	}
 	m.step, m.checking = filling, p.Check
 	m.held.addAll(p.Held)
-	m.want(p.Fetch)
+	if m.horizon.pieces > 0 {
+		m.holdBack(p.Fetch)
+	} else {
+		m.want(p.Fetch)
+	}
 	if m.checking && m.keyed {
 		m.out.Add(Check{})
 	}

@@ -78,7 +78,7 @@ func (m *Machine) isLate(l *lot) bool {
 // missing returns the columns of a row that a rebuild would make.
 func (m *Machine) missing(s *stripe, row int) (columns []int) {
 	for _, l := range s.lots[:m.g.Data] {
-		if l.need.Has(row) && l.stuck.Has(row) && m.canTake(l, row) {
+		if l.need.Has(row) && l.stuck.Has(row) && m.canTake(l, row) && (!l.seen.Has(row) || !m.mustProveFirst(l, row)) {
 			columns = append(columns, l.column)
 		}
 	}

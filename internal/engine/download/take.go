@@ -69,7 +69,7 @@ func (m *Machine) canTake(l *lot, row int) bool {
 
 func (m *Machine) take(a arrival) {
 	l := a.lot
-	job := Take{Index: m.g.Index(l.name.Index, a.row), Buffer: a.buffer, Bytes: a.bytes, Discard: l.probes.Has(a.row)}
+	job := Take{Index: m.g.Index(l.name.Index, a.row), Buffer: a.buffer, Bytes: a.bytes, Discard: l.probes.Has(a.row) || m.mustProveFirst(l, a.row)}
 	if l.hashes != nil {
 		job.Hash = &l.hashes[a.row]
 	}
@@ -110,6 +110,10 @@ func (m *Machine) taken(e Taken) {
 		m.sawUnproven(l, row, e.Hash)
 	}
 	m.tend(l.stripe, row)
+	if !t.discard {
+		m.horizon.missing.remove(m.g.Index(l.name.Index, row))
+		m.slide()
+	}
 }
 
 // reject handles a piece that does not match its hash. No holder is blamed if the bytes came from several holders,

@@ -204,7 +204,7 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 		return by, s.unread, s.opening
 	case !s.admitted.Holders.IsZero() && m.isBarred(c, s):
 		return by, ErrRestricted, false
-	case c.peer == s.admitted.Sender:
+	case c.peer == s.admitted.Sender, s.hasDonor(c):
 		return caller{account: s.sender()}, m.barring(c, id), false
 	}
 	if t := m.ticketFor(c, s); t != nil && (t.valid || m.Vouches != nil && m.Vouches(id, c.peer)) {

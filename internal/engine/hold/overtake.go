@@ -22,10 +22,14 @@ type overtaking struct {
 }
 
 func newOvertaking(bandwidth int64) (o overtaking) {
+	o.setBandwidth(bandwidth)
+	return o
+}
+
+func (o *overtaking) setBandwidth(bandwidth int64) {
 	for p := range o.paces {
 		o.paces[p].Rate = overtakingShare * float64(bandwidth)
 	}
-	return o
 }
 
 // rankRepairs brings the precedence of each repair up to date.

@@ -29,6 +29,7 @@ type rebuilding struct {
 	roots   *signed.Message
 
 	row   *rebuild.Row
+	joint []*fill   // the further lots for which row makes a piece
 	since time.Time // when it got its turn, or ended its last row
 	stale bool      // something may be able to start
 }
@@ -155,7 +156,7 @@ func (m *Machine) beginRow(r *rebuilding) bool {
 		}
 		row = missing[len(missing)-1] // a copy begins at the other end
 	}
-	r.row = rebuild.New(r.lot.parent.id, g, g.Stripe(r.lot.index), row, []int{r.own()}, slices.Concat(local, remote)[:g.Data], &m.budget, m.out)
+	r.row = rebuild.New(r.lot.parent.id, g, g.Stripe(r.lot.index), row, m.wantedWith(r, row), slices.Concat(local, remote)[:g.Data], &m.budget, m.out)
 	return r.row != nil
 }
 
@@ -259,13 +260,15 @@ func (m *Machine) folded(e rebuild.Folded) {
 	}
 	row := e.Row.Recipe().Row
 	r.row, r.since = nil, m.now
-	switch f := r.fill; {
-	case f == nil:
-		m.handOver(r, sums[0])
-	case f.missing().Has(row):
-		m.write(write{fill: f, row: row}, sums[0])
-	default:
-		m.budget.Return(sums[0], m.out)
+	for i, f := range slices.Concat([]*fill{r.fill}, r.joint) {
+		switch {
+		case f == nil:
+			m.handOver(r, sums[i])
+		case !f.ended() && f.missing().Has(row):
+			m.write(write{fill: f, row: row}, sums[i])
+		default:
+			m.budget.Return(sums[i], m.out)
+		}
 	}
 	m.takeTurns(r)
 }

@@ -31,10 +31,7 @@ type repairs struct {
 }
 
 func newRepairs(config Config) repairs {
-	bandwidth := config.Uplink
-	if config.Downlink > 0 {
-		bandwidth = min(bandwidth, config.Downlink)
-	}
+	bandwidth := config.repairBandwidth()
 	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
 	return repairs{orders: share.NewOrders(config.Capacity, bandwidth, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(bandwidth)}
 }
@@ -106,6 +103,7 @@ func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by 
 	d := &repairTask{Repair: share.Repair{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
+		d.With = m.reader(name, by)
 	}
 	free, refusal := m.room(a, order.Lot)
 	switch {
@@ -192,6 +190,10 @@ func (d *repairTask) charge() charge {
 func (m *Machine) watchRepair(f *fill) {
 	d := f.repair
 	if d == nil || d.began.IsZero() || f.missing().Len() == 0 && f.roots != nil {
+		return
+	}
+	if !f.placed && !f.replaces && repair.GoesBack(m.Facts.Roster(), d.order, d.stripe[f.parent.admitted.Geometry.Column(f.index)]) {
+		m.giveUp(f, Failed)
 		return
 	}
 	timeout := tuning.Starved

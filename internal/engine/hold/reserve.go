@@ -125,6 +125,7 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed del
 		m.tell(name, nil, false)
 	}
 	l.fill.placed = true
+	m.endGift(l.fill, errBusy)
 	m.setFellows(l.fill, order.Peers)
 	return nil
 }

@@ -73,7 +73,7 @@ func (r *rig) relay(bandwidth world.Line, stored ...frame.Lot) *relay {
 	r.relays = append(r.relays, n)
 	var listed []roster.Relay
 	for _, other := range r.relays {
-		listed = append(listed, roster.Relay{ID: other.ID, Volunteer: other.Name, Addr: other.Peer().Addr, Capacity: 1 << 40, Free: 1 << 40})
+		listed = append(listed, roster.Relay{ID: other.ID, Volunteer: other.Name, RankKey: roster.NameRankKey(other.Name), Addr: other.Peer().Addr, Capacity: 1 << 40, Free: 1 << 40})
 	}
 	r.roster = roster.New(listed)
 	timers := network.Timers{Probe: time.Minute, Reserve: 30 * time.Minute, Grace: time.Minute}
@@ -109,6 +109,8 @@ func (n *relay) do(job machine.Job) {
 		n.Tell(hold.Reply{Conn: j.Conn, Frame: frame.Hashes{Lot: j.Want.Lot, Pieces: make([]digest.Hash, rows), Roots: &signed.Message{}}})
 	case hold.Attest:
 		n.Tell(hold.Reply{Conn: j.Conn, Frame: frame.Receipt{Delivery: j.Roll.Delivery}})
+	case hold.Measure:
+		n.Tell(hold.Measured{Acked: n.Acked()})
 	case hold.Survey:
 		n.Tell(hold.Surveyed{Lot: frame.Lot{Delivery: j.Delivery.ID, Index: j.Lot}, Short: n.short})
 	case hold.Locate:

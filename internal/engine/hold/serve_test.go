@@ -98,10 +98,10 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 		pace                    float64 // the share of the uplink to which a real relay holds repair, or 0
 		leastRepair, leastUsers float64
 	}{
-		{wire.Repair, 30, 1, 0, 0.75, 0.17}, {wire.Endangered, 30, 1, 0, 0.9, 0.015},
-		{wire.Repair, 20, 20, 0, 0.75, 0.17}, {wire.Repair, 5, 20, 0, 0.75, 0.12}, {wire.Endangered, 20, 20, 0, 0.9, 0.03},
+		{wire.Repair, 30, 1, 0, 0.75, 0.19}, {wire.Endangered, 30, 1, 0, 0.9, 0.055},
+		{wire.Repair, 20, 20, 0, 0.75, 0.19}, {wire.Repair, 5, 20, 0, 0.75, 0.19}, {wire.Endangered, 20, 20, 0, 0.9, 0.055},
 		{wire.Repair, 1, 20, 0, 0.15, 0.19}, {wire.Endangered, 1, 20, 0, 0.15, 0.055}, // one connection can't use its whole part
-		{wire.Repair, 30, 1, 0.8, 0.75, 0.17}, {wire.Repair, 20, 20, 0.8, 2.0 / 3, 0.19}, {wire.Endangered, 20, 20, 0.8, 2.0 / 3, 0.14},
+		{wire.Repair, 30, 1, 0.8, 0.75, 0.19}, {wire.Repair, 20, 20, 0.8, 0.75, 0.19}, {wire.Endangered, 20, 20, 0.8, 0.8, 0.14},
 		{wire.Repair, 0, 20, 0.8, 0, 0.95},
 	} {
 		r := newRig(t)
@@ -120,7 +120,7 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 		shares := r.rates(users...)
 		repair, others := sum(shares[:c.repairers]), shares[c.repairers:]
 		mostRepair := map[wire.Priority]float64{wire.Repair: 0.85, wire.Endangered: 0.96}[c.priority]
-		starved := c.pace > 0 && slices.Min(others) < c.leastUsers/3/float64(c.users)
+		starved := slices.Min(others) < c.leastUsers/2/float64(c.users)
 		if repair < c.leastRepair || repair > mostRepair || sum(others) < c.leastUsers || starved || sum(shares) < 0.95 {
 			t.Errorf("%+v: repair got %.3f of the link, and users %.3f, the least of them %.3f", c, repair, sum(others), slices.Min(others))
 		}

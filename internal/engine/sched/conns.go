@@ -82,8 +82,12 @@ func (s *Scheduler) watchRouter() {
 	}
 	shutOut, timeout := map[*peer]bool{}, 2*tuning.AnswerTimeout+s.backlog()
 	for _, f := range s.dialling {
-		if !f.dialled.Before(s.passedAt) && s.heard.Sub(f.dialled) > timeout {
+		switch {
+		case f.dialled.Before(s.passedAt):
+		case s.heard.Sub(f.dialled) > timeout:
 			shutOut[f.peer] = true
+		case s.now.Sub(f.dialled) > timeout:
+			s.hearAnyone()
 		}
 	}
 	if len(shutOut) <= least {
@@ -95,6 +99,23 @@ func (s *Scheduler) watchRouter() {
 		}
 	}
 	s.narrow(open - tuning.CallConns)
+}
+
+// hearAnyone pings one peer with an open connection, unless such a peer owes an answer already. Once the open ones
+// have no work left, nothing else shows that the line is up while the dials hang.
+func (s *Scheduler) hearAnyone() {
+	var quiet *peer
+	for f := range s.allFlows() {
+		if !f.open || f.peer.down {
+			continue
+		} else if !f.pinged.IsZero() {
+			return
+		}
+		quiet = f.peer
+	}
+	if quiet != nil {
+		s.ping(quiet)
+	}
 }
 
 // crowded keeps the flows within what a proxy or a gateway allows, and leaves some of that to the program's calls.

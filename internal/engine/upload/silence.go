@@ -46,9 +46,11 @@ func (m *Machine) judgeSilence(r *relay, fresh time.Duration) {
 		return
 	}
 	hurry := m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)
-	for _, h := range r.copies {
+	for _, h := range slices.Clone(r.copies) {
 		if !h.gone && (hurry || m.idle(r.downAt) && (h.state < whole || m.now.Sub(r.downAt) > tuning.Reboot)) {
-			h.gone = true
+			if h.gone = true; hurry && !m.surveying {
+				m.staff(h.lot) // while the placer still counts h, it picks a spare: a relay that is fast and reachable
+			}
 			m.placer.Drop(h.lot.name.Index, r.ID)
 			m.regroup(h.lot)
 		}

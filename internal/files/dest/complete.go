@@ -20,7 +20,7 @@ const cloneGrain, cloneBytes = 128 << 10, 1 << 30
 func (s *stage) copyBorrowed(ctx context.Context, prints []fingerprint, check Check) error {
 	defer s.final.Release()
 	for i := range s.listing.Entries {
-		if s.borrows(i) && !s.inPlace(i) && !s.own.covers(s.rangeOf(i)) {
+		if s.borrows(i) && !s.inPlace(i) && !s.own.Covers(s.rangeOf(i)) {
 			if err := s.complete(ctx, i, prints[i], check); err != nil {
 				return err
 			}
@@ -34,7 +34,7 @@ func (s *stage) copyBorrowed(ctx context.Context, prints []fingerprint, check Ch
 // unless the file in place was touched.
 func (s *stage) complete(ctx context.Context, i int, right fingerprint, check Check) error {
 	whole := s.rangeOf(i)
-	gaps := s.own.gaps(whole)
+	gaps := s.own.Gaps(whole)
 	if gaps[0].Off == whole.Off {
 		s.firstOwn[i] = gaps[0].Length
 	}
@@ -54,7 +54,7 @@ func (s *stage) complete(ctx context.Context, i int, right fingerprint, check Ch
 	} else if !passed || !untouched() {
 		s.distrustWrites(i)
 	}
-	s.own.add(whole)
+	s.own.Add(whole)
 	for _, gap := range gaps { // only now, since the follower takes the file as soon as it is whole
 		s.arrived(gap)
 	}
@@ -66,7 +66,7 @@ func (s *stage) complete(ctx context.Context, i int, right fingerprint, check Ch
 func (s *stage) clone(ctx context.Context, i int, gaps []Range) {
 	start := s.rangeOf(i).Off
 	for _, gap := range gaps {
-		end := (endOf(gap) - start) / cloneGrain * cloneGrain
+		end := (gap.End() - start) / cloneGrain * cloneGrain
 		for off := (gap.Off - start + cloneGrain - 1) / cloneGrain * cloneGrain; off < end && ctx.Err() == nil; off += cloneBytes {
 			length := min(end-off, cloneBytes)
 			open, err := s.useOpen(i, func(to *stagedFile) error {
@@ -75,7 +75,7 @@ func (s *stage) clone(ctx context.Context, i int, gaps []Range) {
 			if !open || err != nil {
 				return
 			}
-			s.own.add(Range{Off: start + off, Length: length})
+			s.own.Add(Range{Off: start + off, Length: length})
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (s *stage) copyChecked(ctx context.Context, i int, check Check) (passed boo
 			return err
 		}
 		r := s.rangeIn(i, p, off)
-		for _, gap := range s.own.gaps(r) {
+		for _, gap := range s.own.Gaps(r) {
 			err := s.write(i, p[gap.Off-r.Off:][:gap.Length], off+gap.Off-r.Off)
 			if err == nil && s.sweep != nil {
 				err = s.sweep.wrote(gap)
@@ -104,14 +104,14 @@ func (s *stage) copyChecked(ctx context.Context, i int, check Check) (passed boo
 		}
 		return nil
 	}}
-	wrong, err := check(ctx, copying, s.own.gaps(s.rangeOf(i)))
-	return err == nil && len(wrong) == 0 && s.own.covers(s.rangeOf(i)), cmp.Or(*cmp.Or(writeErr.Load(), new(error)), context.Cause(ctx))
+	wrong, err := check(ctx, copying, s.own.Gaps(s.rangeOf(i)))
+	return err == nil && len(wrong) == 0 && s.own.Covers(s.rangeOf(i)), cmp.Or(*cmp.Or(writeErr.Load(), new(error)), context.Cause(ctx))
 }
 
 // distrustWrites makes sure that entry i counts as right only after it is read back.
 func (s *stage) distrustWrites(i int) {
 	s.used[i].Store(true)
 	s.files.Drop(i)
-	s.guards.drop(i)
+	s.guards.Drop(i)
 	s.small.take(i) // the copy's own sums can't fill the file
 }

@@ -18,51 +18,21 @@ const overwriteHint = "receive into another folder, move these away, or replace 
 
 const fewDoubts = 5
 
-// Consent says what the user allows to happen to files that are already under the package's name.
-type Consent struct {
-	Overwrite bool  // any file or symlink that is in the way may be replaced
-	Replace   []int // these entries may be replaced, by their index in the listing
-	AddBeside bool  // the package may join a folder that has other files; all the others imply it
-	Update    bool  // what an earlier version had may be replaced, or removed if this version lacks it
-}
-
-// ForUpdate returns what c means for a later version, which overwrites only the earlier versions.
-func (c Consent) ForUpdate() Consent {
-	c.Update, c.Overwrite = c.Update || c.Overwrite, false
-	return c
-}
-
-func (c Consent) sorted() Consent {
-	c.Replace = slices.Sorted(slices.Values(c.Replace))
-	return c
-}
-
-// ReplacesAny reports whether anything may be replaced.
-func (c Consent) ReplacesAny() bool { return c.Overwrite || c.Update || len(c.Replace) > 0 }
-
-// replaces reports whether entry i may come to be replaced.
-func (c Consent) replaces(i int) bool { return c.Update || c.names(i) }
-
-// names reports whether entry i may be replaced whatever it holds.
-func (c Consent) names(i int) bool {
-	_, named := slices.BinarySearch(c.Replace, i)
-	return c.Overwrite || named
-}
-
 // InTheWay is the error for existing files under the package's name that no [Consent] covers.
 type InTheWay struct {
 	error
-	Entries []int // the entries that the message names or counts as in the way, or as in the way if their content differs
-	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
-	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
+	Entries []int         // the entries that the message lists as in the way; it counts the end of a long list
+	Stamps  map[int]Stamp // of those entries, for [Consent.Seen]
+	Extra   int           // files and folders that are not in the package, and would stay; 0 if they were not counted
+	Blocked bool          // a folder with things in it is where a file belongs, which no consent cures
 }
 
 func (e *InTheWay) Unwrap() error { return e.error }
 
 // Conflicts returns the error for an existing tree with wrong bytes. It is never nil.
-func (d *Dest) Conflicts(wrong []Difference) error {
+func (d *Dest) Conflicts(ctx context.Context, wrong []Difference) error {
 	entries, err := d.final.describe(wrong)
-	return &InTheWay{error: fault.WithHint(err, overwriteHint), Entries: entries}
+	return d.stamped(ctx, &InTheWay{error: fault.WithHint(err, overwriteHint), Entries: entries})
 }
 
 // refuseConflicts lists everything in the way that may not be replaced, and sets d.proved. Before the download it
@@ -80,19 +50,41 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, how scrutiny
 	return d.refuseUnproved(ctx, found, how == byTime && !d.consent.Update)
 }
 
+// refuseUnproved also names the files that the user has given up on sight, if it refuses any. That consent ends with
+// this run, so the next question must cover them again.
 func (d *Dest) refuseUnproved(ctx context.Context, found findings, uncompared bool) error {
+	changed, err := d.changedSinceConsent(ctx, found)
+	if err != nil {
+		return err
+	}
 	var problems tree.Problems
+	var seen []int
 	refusal := &InTheWay{}
 	for i, f := range found {
-		switch {
-		case f == isFullFolder:
-			refusal.Blocked = true
-		case f >= otherContent && !d.consent.names(i) && d.proved[i] == nil:
-			refusal.Entries = append(refusal.Entries, i)
-		default:
+		if f < otherContent {
 			continue
 		}
-		problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
+		what := f.describe(&d.listing.Entries[i])
+		switch _, isNew := changed[i]; {
+		case f == isFullFolder:
+			refusal.Blocked, what = true, what+", and such a folder is never replaced"
+		case isNew:
+			refusal.Entries, what = append(refusal.Entries, i), "has changed since it was named"
+		case d.consent.lasts(i) || d.proved[i] != nil:
+			continue
+		case d.consent.names(i):
+			seen = append(seen, i)
+			continue
+		default:
+			refusal.Entries = append(refusal.Entries, i)
+		}
+		problems.Add(d.final.tree.Path(i), what)
+	}
+	if len(refusal.Entries) > 0 {
+		for _, i := range seen {
+			problems.Add(d.final.tree.Path(i), found[i].describe(&d.listing.Entries[i]))
+		}
+		refusal.Entries = slices.Sorted(slices.Values(append(refusal.Entries, seen...)))
 	}
 	heading := "these are in the way, and nothing was changed"
 	if d.consent.Update && !refusal.Blocked {
@@ -108,9 +100,15 @@ func (d *Dest) refuseUnproved(ctx context.Context, found findings, uncompared bo
 	}
 	refusal.error = d.explain(conflicts, extra, refusal.Blocked)
 	if conflicts != nil && uncompared {
-		doubtful, err := d.doubts(found)
-		refusal.Entries = slices.Sorted(slices.Values(append(refusal.Entries, doubtful...)))
-		refusal.error = errors.Join(refusal.error, err)
+		refusal.error = errors.Join(refusal.error, d.doubts(found))
+	}
+	return d.stamped(ctx, refusal)
+}
+
+// stamped returns refusal with its stamps.
+func (d *Dest) stamped(ctx context.Context, refusal *InTheWay) (err error) {
+	if refusal.Stamps, err = d.lastingStamps(ctx, refusal.Entries); err != nil {
+		return err
 	}
 	return refusal
 }
@@ -131,21 +129,19 @@ func (d *Dest) explain(conflicts error, extra []string, blocked bool) error {
 	return fault.WithHint(conflicts, overwriteHint)
 }
 
-// doubts returns the existing files that have the right size, and an error that names them. Until the content has
-// arrived they are no reason to refuse, but any of them may become one, so a consent must cover them. A long list
-// would bury the real conflicts, so then they are only counted.
-func (d *Dest) doubts(found findings) (doubtful []int, _ error) {
+// doubts returns an error that names the existing files that have the right size, or nil. Until the content has
+// arrived they are no reason to refuse, but any of them may become one. A long list would bury the real conflicts, so
+// then they are only counted.
+func (d *Dest) doubts(found findings) error {
 	var doubts tree.Problems
-	for i, f := range found {
-		if f == alike && d.listing.Entries[i].Size > 0 && !d.consent.replaces(i) {
-			doubts.Add(d.final.tree.Path(i), "has the right size")
-			doubtful = append(doubtful, i)
-		}
-	}
+	doubtful := d.filesThat(func(i int) bool { return found[i] == alike && !d.consent.replaces(i) })
 	if len(doubtful) > fewDoubts {
-		return doubtful, fmt.Errorf("%d other files have the right size, and are in the way too if their content differs", len(doubtful))
+		return fmt.Errorf("%d other files have the right size, and are in the way too if their content differs", len(doubtful))
 	}
-	return doubtful, doubts.Err("these are in the way too if their content differs")
+	for _, i := range doubtful {
+		doubts.Add(d.final.tree.Path(i), "has the right size")
+	}
+	return doubts.Err("these are in the way too if their content differs")
 }
 
 // foreignFiles returns the foreign files that keep a package from being merged into an existing folder, which may be

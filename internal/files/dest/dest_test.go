@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/lab/kit/treetest"
 )
 
@@ -216,4 +217,12 @@ func TestInspect(t *testing.T) {
 	}
 	_, err = Inspect(t.Context(), top+"-unmounted", p.listing)
 	refused(t, err, "renamed-unmounted")
+}
+
+func TestAFindingSaysNothingOfReplacing(t *testing.T) {
+	for f := absent; f <= isFullFolder; f++ {
+		if text := f.describe(new(listing.Entry)); strings.Contains(text, "replace") {
+			t.Errorf("a check, which replaces nothing, would say %q", text)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
 )
@@ -23,14 +24,14 @@ func (v *View) Conflicts(wrong []Difference) error {
 	return err
 }
 
-// describe returns the files that differ or may, and the error that names or counts them.
+// describe returns an error that lists the files that differ, or the likeliest to, and returns those files.
 func (v *View) describe(wrong []Difference) (entries []int, _ error) {
 	certain := v.suspects(wrong)
-	entries = slices.Sorted(maps.Keys(certain))
 	var sure tree.Problems
 	var unsure []int
-	for _, i := range entries {
+	for _, i := range slices.Sorted(maps.Keys(certain)) {
 		if certain[i] {
+			entries = append(entries, i)
 			sure.Add(v.tree.Path(i), "has other content")
 		} else {
 			unsure = append(unsure, i)
@@ -41,18 +42,21 @@ func (v *View) describe(wrong []Difference) (entries []int, _ error) {
 	if err == nil {
 		err = fault.Local.Errorf("%s", heading)
 	}
-	return entries, errors.Join(err, v.describeUnsure(unsure))
+	likeliest, doubts := v.describeUnsure(unsure)
+	return slices.Sorted(slices.Values(append(entries, likeliest...))), errors.Join(err, doubts)
 }
 
-// suspects returns the files in the differences, and for each whether it is certainly wrong, being the only file
+func (v *View) suspects(wrong []Difference) map[int]bool { return Suspects(v.layout, v.only, wrong) }
+
+// Suspects returns the wanted files in the differences, and for each whether it is certainly wrong, being the only file
 // in some difference.
-func (v *View) suspects(wrong []Difference) (certain map[int]bool) {
+func Suspects(layout listing.Layout, only listing.Selection, wrong []Difference) (certain map[int]bool) {
 	certain = map[int]bool{}
 	for _, difference := range wrong {
 		files := map[int]bool{}
 		for _, r := range difference {
-			for span := range v.layout.Spans(r) {
-				if v.only.Has(span.Entry) {
+			for span := range layout.Spans(r) {
+				if only.Has(span.Entry) {
 					files[span.Entry] = true
 				}
 			}
@@ -65,23 +69,22 @@ func (v *View) suspects(wrong []Difference) (certain map[int]bool) {
 }
 
 // describeUnsure names the files that have another time than was sent, if that singles some out.
-func (v *View) describeUnsure(unsure []int) error {
+func (v *View) describeUnsure(unsure []int) (named []int, _ error) {
 	defer v.tree.Release()
 	var all, modified tree.Problems
-	count := 0
 	for _, i := range unsure {
 		all.Add(v.tree.Path(i), "may differ")
 		info, err := v.tree.Lstat(i)
 		if err == nil && !sameTime(info.ModTime(), time.Unix(0, v.listing.Entries[i].ModTime)) {
 			modified.Add(v.tree.Path(i), "may differ, and has another modification time than was sent")
-			count++
+			named = append(named, i)
 		}
 	}
 	heading := fmt.Sprintf("hashes that fail cover %s in groups, so it can't be told which of those differ", english.Plural(len(unsure), "file", ""))
-	if 0 < count && count < len(unsure) {
-		return modified.Err(heading + "; the likeliest are")
+	if 0 < len(named) && len(named) < len(unsure) {
+		return named, modified.Err(heading + "; the likeliest are")
 	}
-	return all.Err(heading)
+	return unsure, all.Err(heading)
 }
 
 // sameTime allows for a file system that keeps only whole seconds, or FAT's two.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"baton/internal/core/digest"
@@ -13,19 +14,44 @@ import (
 	"baton/internal/files/tree"
 )
 
-func openAreaAt(path string, v volume) (*area, error) {
+// areaIDAt returns as much of an area's id as its path shows.
+func areaIDAt(path string) (id digest.Hash, _ error) {
 	var start []byte
 	if _, err := fmt.Sscanf(filepath.Base(path), areaName, &start); err != nil {
-		return nil, fault.Local.Errorf("%s holds no partial data of baton's", printable.Text(path))
+		return id, fault.Local.Errorf("%s holds no partial data of baton's", printable.Text(path))
 	}
-	var id digest.Hash
 	copy(id[:], start)
+	return id, nil
+}
+
+func openAreaAt(path string, v volume) (*area, error) {
+	id, err := areaIDAt(path)
+	if err != nil {
+		return nil, err
+	}
 	return openArea(filepath.Dir(path), id, v, &warner{})
+}
+
+// discardNext discards the download that has begun beside the plan at path, if any: see [besidePlans].
+func discardNext(path string) error {
+	id, err := areaIDAt(path)
+	if err != nil {
+		return err
+	}
+	id = nextArea(id)
+	next := filepath.Join(filepath.Dir(path), fmt.Sprintf(areaName, id[:8]))
+	if _, err := os.Lstat(next); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return DiscardAt(next)
 }
 
 // DiscardAt is [Dest.Discard] for the [Dest.PartialPath] of an earlier run, and needs no listing. It first finishes an
 // update that was stopped among its moves. It fails if a process is receiving there.
 func DiscardAt(path string) error {
+	if err := discardNext(path); err != nil {
+		return err
+	}
 	a, err := openAreaAt(path, disk{})
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (f finding) describe(e *listing.Entry) string {
 	}
 	what := map[finding]string{
 		isFile: "a file", isEmptyFolder: "a folder", isSymlink: "a link", isSpecial: "a special file",
-		isFullFolder: "a folder with things in it, which is never replaced,",
+		isFullFolder: "a folder with things in it",
 	}[f]
 	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
 }
@@ -197,7 +197,7 @@ func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {
 		return otherSize, nil
 	case kind == listing.Symlink:
 		// On Windows a symlink works only with backslashes, and only if it is of its target's kind.
-		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileSymlink(info) && s.leadsToFolder(i) {
+		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileSymlink(info) && s.listing.LeadsToFolder(i) {
 			return otherTarget, err
 		}
 	}

@@ -85,6 +85,14 @@ func (c *clock) relax() { c.lax = c.lax || c.restless }
 
 // printOf returns the fingerprint of the file that info has just described.
 func (c *clock) printOf(parent tree.Parent, name string, info fs.FileInfo) fingerprint {
+	change, info := c.changeOf(parent, name, info)
+	written := maphash.Comparable(fingerprintSeed, [2]int64{info.Size(), info.ModTime().UnixNano()})
+	return fingerprint{uint32(written) | 1, uint32(maphash.Comparable(fingerprintSeed, change))}
+}
+
+// changeOf returns when the file that info has just described was last changed. It describes the file again if the
+// system may have answered from its cache.
+func (c *clock) changeOf(parent tree.Parent, name string, info fs.FileInfo) (system.Change, fs.FileInfo) {
 	change := system.Change{Time: changeTime(info)}
 	if c.keeping == trueTimes {
 		change.Count = inodeOf(info) // files that were finished together may have equal times
@@ -97,8 +105,7 @@ func (c *clock) printOf(parent tree.Parent, name string, info fs.FileInfo) finge
 			return nil
 		})
 	}
-	written := maphash.Comparable(fingerprintSeed, [2]int64{info.Size(), info.ModTime().UnixNano()})
-	return fingerprint{uint32(written) | 1, uint32(maphash.Comparable(fingerprintSeed, change))}
+	return change, info
 }
 
 // print is printOf for entry i of t. It is zero if info is nil, or the folder has gone.
@@ -130,15 +137,22 @@ func (c *clock) awaitTick(ctx context.Context) error {
 // written out, and a write that is under way does not change it. The read then comes from the device, unless
 // cacheIsWitness says that the page cache can be trusted.
 func (c *clock) ready(t *tree.Tree, i int, cacheIsWitness bool) (tells bool, _ error) {
+	f, tells, err := c.readyOpen(t, i, cacheIsWitness)
+	if f != nil {
+		err = tree.Failure("read", t.Path(i), f.Close())
+	}
+	return tells, err
+}
+
+// readyOpen is [clock.ready], but returns the file's handle for the read, unless it had to close that.
+func (c *clock) readyOpen(t *tree.Tree, i int, cacheIsWitness bool) (_ *os.File, tells bool, _ error) {
 	f, err := t.Open(i)
 	if err != nil {
-		return false, tree.Failure("read", t.Path(i), err)
+		return nil, false, tree.Failure("read", t.Path(i), err)
 	}
 	alone := !c.local || !errors.Is(system.CheckNoWriter(f), syscall.EAGAIN)
 	if alone && cacheIsWitness {
-		err = f.Close()
-	} else {
-		err = system.CloseUncached(f)
+		return f, c.tells, nil
 	}
-	return c.tells && alone, tree.Failure("read", t.Path(i), err)
+	return nil, c.tells && alone, tree.Failure("read", t.Path(i), system.CloseUncached(f))
 }

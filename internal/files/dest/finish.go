@@ -53,7 +53,7 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	if isFile && !inPlace && s.prints[i] == (fingerprint{}) {
 		return true, nil
 	}
-	defer s.guards.drop(i)
+	defer s.guards.Drop(i)
 	switch found, info, err := s.look(s.tree, i); {
 	case err != nil:
 		return false, err
@@ -64,7 +64,7 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	case !isFile || inPlace:
 		return false, nil
 	default:
-		return found != alike || !s.clock.same(s.clock.print(s.tree, i, info), s.prints[i]) || s.guards.of(i) != nil && !s.guards.vouch(i, info), nil
+		return found != alike || !s.clock.same(s.clock.print(s.tree, i, info), s.prints[i]) || s.guards.Has(i) && !s.guards.Vouch(i, info), nil
 	}
 }
 
@@ -94,10 +94,13 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 			unread[at] = -1
 			return nil
 		}
-		tells, err := s.clock.ready(s.tree, i, s.syncAllReports) // or else a failed write may have gone unreported
+		f, tells, err := s.clock.readyOpen(s.tree, i, s.syncAllReports) // or else a failed write may have gone unreported
+		if f != nil {
+			defer f.Close()
+		}
 		if early && !tells {
 			unread[at], s.prints[i] = -1, fingerprint{}
-		} else if err == nil && s.isAsWritten(i, sums) {
+		} else if err == nil && s.isAsWritten(i, f, sums) {
 			unread[at] = -1
 		}
 		return err
@@ -108,20 +111,20 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 // isVouchedFor reports whether a finished file's guard shows that nobody else wrote to it. It ends the guard,
 // unless the fingerprint can't take over from it.
 func (s *stage) isVouchedFor(i int) bool {
-	if s.guards.of(i) == nil {
+	if !s.guards.Has(i) {
 		return false
 	}
 	info, err := s.tree.Lstat(i)
-	vouched := err == nil && s.isFilled(i) && s.guards.vouch(i, info)
+	vouched := err == nil && s.isFilled(i) && s.guards.Vouch(i, info)
 	if !vouched || s.clock.tells {
-		s.guards.drop(i)
+		s.guards.Drop(i)
 	}
 	return vouched
 }
 
 // isFilled reports whether every byte of entry i was written by this run, or kept and so checked by it.
 func (s *stage) isFilled(i int) bool {
-	return !slices.ContainsFunc(s.written.gaps(s.rangeOf(i)), func(gap Range) bool { return !s.kept.covers(gap) })
+	return !slices.ContainsFunc(s.written.Gaps(s.rangeOf(i)), func(gap Range) bool { return !s.kept.Covers(gap) })
 }
 
 func (s *stage) finishFile(i int) error {
@@ -139,10 +142,8 @@ func (s *stage) finishFile(i int) error {
 	if err != nil {
 		return s.failure("finish", i, err)
 	}
-	held := s.guards.of(i)
-	if s.hasMetadata[i].Store(true); held != nil {
-		s.guards.sentry.rest(held, time.Unix(0, e.ModTime))
-	}
+	s.hasMetadata[i].Store(true)
+	s.guards.Rest(i, time.Unix(0, e.ModTime))
 	return s.failure("finish", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := s.setMetadata(folder, name, e)
 		if err == nil && s.syncAllReports {
@@ -155,7 +156,7 @@ func (s *stage) finishFile(i int) error {
 // syncFinished syncs a finished file. It takes the fingerprint afterwards, since on some shares a sync changes it.
 func (s *stage) syncFinished(i int) error {
 	return s.failure("sync", i, s.at(i, func(folder *os.Root, name string) error {
-		if err := s.syncFile(folder, name, s.guards.of(i)); err != nil {
+		if err := s.syncFile(folder, name, s.guards.File(i)); err != nil {
 			s.syncErr.CompareAndSwap(nil, new(s.failure("sync", i, err)))
 			return err
 		}
@@ -168,9 +169,9 @@ func (s *stage) syncFinished(i int) error {
 	}))
 }
 
-func (s *stage) syncFile(folder *os.Root, name string, held *guard) error {
+func (s *stage) syncFile(folder *os.Root, name string, held *os.File) error {
 	if held != nil {
-		return s.volume.syncOpen(held.file)
+		return s.volume.syncOpen(held)
 	}
 	return s.volume.syncFile(folder, name)
 }
@@ -220,6 +221,6 @@ func (s *stage) makeSymlink(i int) error {
 		if err := folder.RemoveAll(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return s.volume.symlink(folder, s.listing.Entries[i].Target, name, s.leadsToFolder(i))
+		return s.volume.symlink(folder, s.listing.Entries[i].Target, name, s.listing.LeadsToFolder(i))
 	})
 }

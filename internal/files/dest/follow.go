@@ -108,11 +108,11 @@ func (s *stage) followBatch(ctx context.Context, check Check) (worked bool) {
 // arrived notes that r is written, and waits while the follower is far behind.
 func (s *stage) arrived(r Range) {
 	f := &s.follower
-	if s.written.add(r); f.wake == nil {
+	if s.written.Add(r); f.wake == nil {
 		return
 	}
 	for span := range s.layout.Spans(r) {
-		if i, all := span.Entry, s.rangeOf(span.Entry); s.only.Has(i) && s.written.covers(all) && (!s.borrows(i) || s.own.covers(all)) {
+		if i, all := span.Entry, s.rangeOf(span.Entry); s.only.Has(i) && s.written.Covers(all) && (!s.borrows(i) || s.own.Covers(all)) {
 			f.update(i, func(g *gate) {
 				if g.whole = true; s.small.suit(all.Length) {
 					g.weight = int32(all.Length + entryBytes)

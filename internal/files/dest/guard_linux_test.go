@@ -3,12 +3,10 @@ package dest
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -211,7 +209,7 @@ func TestGuardsEndWithTheirFilesAndAFileBeyondTheLimitIsRead(t *testing.T) {
 	p, out := pack(t, files{"film/a": noise(largeFileBytes), "film/b": noise(largeFileBytes), "film/c": noise(largeFileBytes)}), t.TempDir()
 	d, err := Open(t.Context(), out, p.listing, Options{})
 	must(t, err)
-	d.stage.guards.sentry.most = 1
+	d.stage.guards.Limit(1)
 	d.Follow(t.Context(), p.check)
 	must(t, d.WriteAt(p.contents[:2*largeFileBytes], 0))
 	awaitFollower(d)
@@ -221,37 +219,6 @@ func TestGuardsEndWithTheirFilesAndAFileBeyondTheLimitIsRead(t *testing.T) {
 	must(t, errors.Join(err, d.Finish()))
 	p.wantRead(t, "afterwards", 0)
 	expect(t, out, p.files)
-}
-
-func TestAWriteWhoseEventIsLostInAnOverflowIsNoticed(t *testing.T) {
-	needTrueTimes(t)
-	text, err := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
-	must(t, err)
-	room, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	if must(t, err); room > 1<<16 {
-		t.Skip("the queue of events is too long to fill")
-	}
-	p, other := pack(t, files{"film": noise(largeFileBytes)}), t.TempDir()
-	d, err := Open(t.Context(), t.TempDir(), p.listing, Options{})
-	must(t, err)
-	defer d.Close()
-	must(t, d.WriteAt(p.contents, 0))
-	events := d.stage.guards.sentry.events
-	for range room { // the end of a watch is an event
-		watch, err := unix.InotifyAddWatch(events, other, unix.IN_MODIFY)
-		must(t, err)
-		_, err = unix.InotifyRmWatch(events, uint32(watch))
-		must(t, err)
-	}
-	must(t, d.stage.finishFile(0))
-	if !d.stage.guards.sentry.quiet[d.stage.guards.of(0).watch] {
-		t.Fatal("the guard has ended before the write")
-	}
-	tagQuietly(t, d.stage.tree.Path(0))
-	if d.stage.isVouchedFor(0) {
-		t.Error("the guard vouches for the file")
-	}
-	wantChanged(t, p, d, Range{Length: largeFileBytes})
 }
 
 func TestAFileInPlaceThatDiffersInOnePieceGetsOnlyThat(t *testing.T) {
@@ -349,7 +316,7 @@ func TestBytesThatChangeInPlaceBeforeTheyAreCopiedAreNoticed(t *testing.T) {
 		awaitFollower(d)
 		tag(t, filepath.Join(out, "film/a"))
 		d.stage.volume = spy{before: func(call, _ string) error {
-			if call == "write" && d.stage.guards.of(1) != nil {
+			if call == "write" && d.stage.guards.Has(1) {
 				t.Error("a guard would vouch for the copy")
 			}
 			return nil
@@ -379,24 +346,4 @@ func TestChangeTimesCountAgainAfterAMend(t *testing.T) {
 	tagQuietly(t, d.stage.tree.Path(1))
 	must(t, d.WriteAt(p.contents[5:], 5))
 	wantChanged(t, p, d, Range{Length: 5})
-}
-
-func TestARangeSetKnowsItsGaps(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 200 {
-		var set rangeSet
-		has := make([]bool, 40)
-		draw := func() Range { return Range{Off: random.Int64N(30), Length: 1 + random.Int64N(10)} }
-		for range 6 {
-			added, asked := draw(), draw()
-			set.add(added)
-			copy(has[added.Off:], slices.Repeat([]bool{true}, int(added.Length)))
-			gaps := set.gaps(asked)
-			for off := asked.Off; off < endOf(asked); off++ {
-				if has[off] == slices.ContainsFunc(gaps, func(gap Range) bool { return gap.Off <= off && off < endOf(gap) }) {
-					t.Fatalf("%v has the gaps %v in %v", set.ranges, gaps, asked)
-				}
-			}
-		}
-	}
 }

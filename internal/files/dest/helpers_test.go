@@ -117,7 +117,7 @@ func (p *parcel) receive(ctx context.Context, dir string, opts Options, v volume
 	bad, err := p.missing(d)
 	if err == nil && d.Existing() && len(bad) > 0 {
 		if !opts.Consent.ReplacesAny() {
-			return 0, d.Conflicts(each(bad))
+			return 0, d.Conflicts(ctx, each(bad))
 		}
 		if err = d.Replace(ctx); err == nil {
 			bad, err = p.missing(d)

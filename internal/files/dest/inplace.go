@@ -20,11 +20,22 @@ func (d *Dest) InPlace(r Range) bool {
 	return true
 }
 
+// rangeOf returns where entry i lies in the contents.
+func (s *shape) rangeOf(i int) Range {
+	size := s.listing.Entries[i].Size
+	return Range{Off: s.layout[i] - size, Length: size}
+}
+
+// rangeIn returns where p lies in the contents, if it stands at off in entry i.
+func (s *shape) rangeIn(i int, p []byte, off int64) Range {
+	return Range{Off: s.rangeOf(i).Off + off, Length: int64(len(p))}
+}
+
 // borrows reports whether the bytes of entry i that the stage lacks are read from the final tree.
 func (s *stage) borrows(i int) bool { return s.present[i] == alike && s.listing.Entries[i].Size > 0 }
 
 // inPlace reports whether all bytes of entry i are read from the final tree.
-func (s *stage) inPlace(i int) bool { return s.borrows(i) && !s.own.touches(s.rangeOf(i)) }
+func (s *stage) inPlace(i int) bool { return s.borrows(i) && !s.own.Touches(s.rangeOf(i)) }
 
 // A fileReader fills p from off on in the file that is entry i.
 type fileReader = func(i int, p []byte, off int64) error
@@ -43,8 +54,8 @@ func (s *stage) withBorrowed(staged fileReader) fileReader {
 			at = end
 			return err
 		}
-		for _, gap := range s.own.gaps(r) {
-			if err := cmp.Or(upTo(gap.Off-r.Off, staged), upTo(endOf(gap)-r.Off, readerOf(s.final))); err != nil {
+		for _, gap := range s.own.Gaps(r) {
+			if err := cmp.Or(upTo(gap.Off-r.Off, staged), upTo(gap.End()-r.Off, readerOf(s.final))); err != nil {
 				return err
 			}
 		}

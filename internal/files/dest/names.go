@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
 )
 
 // A nameTrial lets the file system itself judge a package's names, by creating
@@ -83,7 +84,7 @@ func (t *nameTrial) create(i int) (err error) {
 	switch {
 	case err == nil:
 		return nil
-	case isFull(err):
+	case system.Full(err):
 		return t.failure("create", i, err)
 	case errors.Is(err, fs.ErrExist):
 		t.clash(i)
@@ -112,7 +113,7 @@ func (t *nameTrial) readBack() error {
 		return t.failure("create", 0, err)
 	}
 	t.compareNames(tops, []int32{0})
-	for folder, children := range t.children() {
+	for folder, children := range t.listing.Children() {
 		if !t.doubtful[folder] || t.refused[folder] || !t.only.Has(int(folder)) {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
 )
 
 // prepare builds the tree's folders and finds out whether the file system can
@@ -114,7 +115,7 @@ func (s *stage) takeOver(i int) error {
 func (s *stage) reopenLeaf(i int) error {
 	s.made[i].Store(false)
 	s.prints[i] = fingerprint{}
-	s.guards.drop(i)
+	s.guards.Drop(i)
 	return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := folder.Lstat(name)
 		switch {
@@ -191,7 +192,7 @@ func (s *stage) tryLargest() error {
 var errNotEnough = errors.New("not enough")
 
 // LacksRoom reports whether err says that the drive is full, or would be.
-func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
+func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || system.Full(err) }
 
 // SpareBytes returns the room that the drive had beyond the package and [Options.Scratch], when d was made writable.
 // It is zero for an existing package, whose room was not checked.

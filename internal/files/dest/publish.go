@@ -81,6 +81,9 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 // publish moves whatever the final tree lacks into it. Where the final name is
 // free, that is one rename.
 func (d *Dest) publish(ctx context.Context, plan findings) error {
+	if err := d.keepToConsent(ctx, plan); err != nil {
+		return err
+	}
 	for i, found := range plan {
 		if found != unwanted && found != alike {
 			d.prints[i] = d.stage.prints[i]

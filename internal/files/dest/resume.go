@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"baton/internal/core/fault"
+	"baton/internal/files/dest/guard"
 	"baton/internal/files/tree"
 )
 
@@ -57,10 +58,10 @@ func (d *Dest) survey(ctx context.Context) error {
 func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	s := d.stage
 	for r := range ranges {
-		s.kept.add(r)
+		s.kept.Add(r)
 		for span := range d.layout.Spans(r) {
 			if s.borrows(span.Entry) && s.hadBytes[span.Entry] {
-				s.own.add(Range{Off: r.Off + span.From, Length: span.To - span.From})
+				s.own.Add(Range{Off: r.Off + span.From, Length: span.To - span.From})
 			}
 		}
 	}
@@ -71,13 +72,13 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	var missing, readTwice int64
 	for _, i := range d.filesThat(func(i int) bool { return !s.inPlace(i) }) {
 		all := d.rangeOf(i)
-		lacks := s.kept.lacks(all)
+		lacks := s.kept.Lacks(all)
 		switch missing += lacks; {
 		case !s.hadBytes[i] || lacks == all.Length:
 		case lacks == 0:
 			s.toCheck = append(s.toCheck, i)
 			s.follower.shut(i)
-		case !s.guards.suit(all.Length) && !s.borrows(i):
+		case !s.guards.Suit(all.Length) && !s.borrows(i):
 			begun, readTwice = append(begun, i), readTwice+all.Length-lacks
 		}
 	}
@@ -96,7 +97,7 @@ func (d *Dest) ReadyToCheck(ctx context.Context, check Check) error {
 	staged := s.viewOf(s.newTree()) // with no handle from before the fingerprints
 	defer staged.Close()
 	for _, i := range unread {
-		if added := s.kept.gaps(d.rangeOf(i)); len(added) > 0 {
+		if added := s.kept.Gaps(d.rangeOf(i)); len(added) > 0 {
 			if wrong, err := check(ctx, staged, added); err != nil || len(wrong) > 0 {
 				s.prints[i] = fingerprint{}
 			}
@@ -118,15 +119,15 @@ func (d *Dest) Unread() (bytes int64) {
 	s := d.stage
 	for _, i := range d.filesThat(func(i int) bool {
 		if s.inPlace(i) {
-			return !d.clock.tells && (!d.holds.possible || maxHolds == 0)
+			return !d.clock.tells && (!d.holds.Possible || guard.MaxHolds == 0)
 		}
 		_, kept := slices.BinarySearch(s.toCheck, i)
-		return !kept && !s.guards.suit(d.listing.Entries[i].Size) && !s.small.suit(d.listing.Entries[i].Size)
+		return !kept && !s.guards.Suit(d.listing.Entries[i].Size) && !s.small.suit(d.listing.Entries[i].Size)
 	}) {
 		bytes += d.listing.Entries[i].Size
 	}
 	for _, i := range s.toCheck {
-		bytes += s.kept.lacks(d.rangeOf(i))
+		bytes += s.kept.Lacks(d.rangeOf(i))
 	}
 	return bytes
 }

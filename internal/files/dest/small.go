@@ -2,8 +2,11 @@ package dest
 
 import (
 	"hash/maphash"
+	"os"
 	"slices"
 	"sync"
+
+	"baton/internal/core/listing"
 )
 
 // smallSums let the follower read a small file back by itself. A [Check] knows only whole pieces, so for a file
@@ -40,19 +43,22 @@ func (s *smallSums) take(i int) []writeSum {
 }
 
 // isAsWritten reports whether the writes behind sums have filled entry i, and it still has their bytes.
-func (s *stage) isAsWritten(i int, sums []writeSum) bool {
-	var filled rangeSet
+// f is its handle, or nil.
+func (s *stage) isAsWritten(i int, f *os.File, sums []writeSum) bool {
+	var filled listing.RangeSet
 	for _, write := range sums {
-		filled.add(Range{Off: int64(write.off), Length: int64(write.length)})
+		filled.Add(Range{Off: int64(write.off), Length: int64(write.length)})
 	}
-	if !filled.covers(Range{Length: s.listing.Entries[i].Size}) {
+	if !filled.Covers(Range{Length: s.listing.Entries[i].Size}) {
 		return false
 	}
-	f, err := s.tree.Open(i)
-	if err != nil {
-		return false
+	if f == nil {
+		var err error
+		if f, err = s.tree.Open(i); err != nil {
+			return false
+		}
+		defer f.Close()
 	}
-	defer f.Close()
 	room, _ := smallRooms.Get().(*[]byte)
 	defer smallRooms.Put(room)
 	for _, want := range sums {

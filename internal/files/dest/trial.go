@@ -10,9 +10,6 @@ import (
 	"baton/internal/files/tree"
 )
 
-// coarsestTime is the step in which FAT keeps a file's time.
-const coarsestTime = 2 * time.Second
-
 // Try fails where a receive would fail on dir, as far as that shows without the package's bytes. It leaves no data
 // there. A file of the right size counts as different unless it also has the package's time, as a received file
 // has.
@@ -39,7 +36,7 @@ func (d *Dest) tryByTimes(ctx context.Context) error {
 		info, err := d.final.tree.Lstat(i)
 		if err != nil {
 			return tree.Failure("examine", d.final.tree.Path(i), err)
-		} else if info.ModTime().Sub(time.Unix(0, entry.ModTime)).Abs() <= coarsestTime {
+		} else if info.ModTime().Sub(time.Unix(0, entry.ModTime)).Abs() <= timeSlack {
 			continue
 		}
 		if differs = true; !d.consent.names(i) {
@@ -49,7 +46,7 @@ func (d *Dest) tryByTimes(ctx context.Context) error {
 	}
 	if len(refusal.Entries) > 0 {
 		refusal.error = fault.WithHint(problems.Err("these may be in the way, and nothing was changed"), "receive into another folder, or replace those that differ with --overwrite")
-		return refusal
+		return d.stamped(ctx, refusal)
 	} else if differs && d.Existing() {
 		return d.Replace(ctx) // which needs room
 	}

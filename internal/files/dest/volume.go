@@ -18,7 +18,7 @@ type volume interface {
 	tryLock(lock *flock.Flock) (bool, error)
 	space(dir string) (space, error)
 	isLocal(dir string) bool  // whether syncAll and direct writes are known to work
-	canGuard(dir string) bool // see [guard]
+	canGuard(dir string) bool // see package guard
 	timekeeping(dir string) timekeeping
 
 	mkdir(folder *os.Root, name string, mode fs.FileMode) error

@@ -38,3 +38,5 @@ func (disk) timekeeping(dir string) timekeeping {
 	}
 	return someTimes
 }
+
+func (disk) canGuard(string) bool { return false }

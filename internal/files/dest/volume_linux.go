@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	system "baton/internal/system/disk"
 )
 
 const directFlag = unix.O_DIRECT
@@ -137,8 +139,8 @@ func syncfsReports(release string) bool {
 }
 
 func (disk) unwrittenBytes() int64 {
-	system, _ := procfs.NewDefaultFS()
-	memory, err := system.Meminfo()
+	proc, _ := procfs.NewDefaultFS()
+	memory, err := proc.Meminfo()
 	if err != nil || memory.DirtyBytes == nil || memory.WritebackBytes == nil {
 		return 0
 	}
@@ -157,7 +159,7 @@ func (disk) newPinner() (pinner, error) {
 }
 
 func (w watches) pin(f *os.File) (unpin func(), _ error) {
-	watch, err := unix.InotifyAddWatch(int(w), pathOf(f), unix.IN_DELETE_SELF)
+	watch, err := unix.InotifyAddWatch(int(w), system.PathOf(f), unix.IN_DELETE_SELF)
 	return func() { _, _ = unix.InotifyRmWatch(int(w), uint32(watch)) }, err // it has ended if the file has gone
 }
 
@@ -179,16 +181,8 @@ func renameExclusive(fromFolder int, from string, toFolder int, to string) error
 	return unix.Renameat2(fromFolder, from, toFolder, to, unix.RENAME_NOREPLACE)
 }
 
-// deviceWork returns how many requests dir's block device has answered, and whether some are waiting.
-// Both are zero where no one device is known, as on Btrfs.
-func deviceWork(dir string) (served uint64, busy bool) {
-	var stat unix.Stat_t
-	if unix.Stat(dir, &stat) != nil {
-		return 0, false
-	}
-	device := uint64(stat.Dev) //nolint:unconvert // its type differs between processors
-	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
-	var reads, writes, waiting, other uint64
-	_, _ = fmt.Sscan(string(text), &reads, &other, &other, &other, &writes, &other, &other, &other, &waiting)
-	return reads + writes, waiting > 0
+// canGuard lists the file systems that only this kernel writes to, and that have hard links and leases.
+func (disk) canGuard(dir string) bool {
+	kind := fileSystemOf(dir)
+	return ownsItsWrites(kind) || kind == zfsMagic
 }

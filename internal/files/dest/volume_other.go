@@ -31,5 +31,3 @@ func (disk) writesBack(string) bool { return false }
 func (disk) writeBack(*os.File, int64, int64, bool) error { return errors.ErrUnsupported }
 
 func (disk) newPinner() (pinner, error) { return nil, errors.ErrUnsupported }
-
-func deviceWork(string) (served uint64, busy bool) { return 0, false }

@@ -82,8 +82,6 @@ func allocated(info fs.FileInfo) int64 {
 	return stat.Blocks * 512
 }
 
-func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
-
 func (disk) trySize(f *os.File, size int64) error {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) == nil && uint64(size) > limit.Cur || !fits(f, size) {
@@ -109,7 +107,7 @@ func checkOwner(folder *os.Root, info fs.FileInfo) error {
 	}
 	name := "probe-" + rand.Text()
 	probe, err := folder.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if isFull(err) && info.Mode().Perm()&0o077 == 0 {
+	if system.Full(err) && info.Mode().Perm()&0o077 == 0 {
 		return nil // a full disk must not keep a finished package from its receipt
 	} else if err != nil {
 		return err
@@ -129,6 +127,11 @@ func ownerOf(info fs.FileInfo) int {
 	return int(stat.Uid)
 }
 
+func groupOf(info fs.FileInfo) int {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return int(stat.Gid)
+}
+
 // isShared reports whether a file has another name too.
 func isShared(info fs.FileInfo) bool {
 	stat, _ := info.Sys().(*syscall.Stat_t)
@@ -144,8 +147,3 @@ func deviceOf(info fs.FileInfo) uint64 {
 	stat, _ := info.Sys().(*syscall.Stat_t)
 	return uint64(stat.Dev) //nolint:unconvert // its type differs between systems
 }
-
-// Nothing keeps a writer out here.
-const maxHolds = 0
-
-func hold(*os.File) (*os.File, error) { return nil, errors.ErrUnsupported }

@@ -102,10 +102,6 @@ func changeTime(info fs.FileInfo) int64 {
 
 func allocated(info fs.FileInfo) int64 { return info.Size() }
 
-func isFull(err error) bool {
-	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
-}
-
 func (disk) trySize(f *os.File, size int64) error {
 	var kind [windows.MAX_PATH + 1]uint16
 	err := windows.GetVolumeInformationByHandle(windows.Handle(f.Fd()), nil, 0, nil, nil, nil, &kind[0], uint32(len(kind)))
@@ -120,6 +116,9 @@ func checkOwner(*os.Root, fs.FileInfo) error { return nil }
 
 // isShared can't tell from what package os reports.
 func isShared(fs.FileInfo) bool { return false }
+
+// groupOf knows no group. A file that is moved here takes its own permissions along.
+func groupOf(fs.FileInfo) int { return -1 }
 
 func inodeOf(fs.FileInfo) uint64 { return 0 }
 
@@ -156,3 +155,6 @@ func (disk) timekeeping(dir string) timekeeping {
 	}
 	return someTimes
 }
+
+// canGuard leaves out shares, where a program on the server may ignore the sharing mode.
+func (disk) canGuard(dir string) bool { return isOwnDrive(dir) }

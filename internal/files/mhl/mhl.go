@@ -1,4 +1,4 @@
-// Package mhl writes hash lists in the ASC Media Hash List format, version 2.0.
+// Package mhl writes hash lists in the ASC Media Hash List format, version 2.0, and checks files against such lists.
 package mhl
 
 import (

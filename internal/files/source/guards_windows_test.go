@@ -22,6 +22,9 @@ func TestWritersAreKeptOutOrElseTheirFileIsReadTwice(t *testing.T) {
 	if a, b := s.NeedsSecondRead(listing.Range{Length: 5}), s.NeedsSecondRead(listing.Range{Off: 5, Length: 5}); a || !b {
 		t.Errorf("a second read is needed without a writer: %v, and with one: %v", a, b)
 	}
+	if source.HasWriter(free) || !source.HasWriter(writer.Name()) {
+		t.Error("the file with a writer is not told from the other")
+	}
 	if os.WriteFile(free, []byte("other"), 0o600) == nil || os.Rename(free, free+"2") == nil || os.Remove(free) == nil {
 		t.Error("a guarded file could be changed")
 	}

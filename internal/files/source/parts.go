@@ -52,6 +52,9 @@ func findPart(path string) (p part, err error) {
 		return p, fault.Usage.Errorf("the path to send is empty")
 	}
 	if p.path, err = disk.RealPath(path); err != nil {
+		if info, unseen := os.Stat(path); unseen == nil && tree.KindOf(info.Mode()) == 0 { // as /dev/stdin may be
+			err = special(info.Mode())
+		}
 		return p, tree.Failure("send", path, err)
 	}
 	p.given, _ = filepath.Abs(path) // RealPath has done the same

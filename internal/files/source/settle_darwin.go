@@ -16,7 +16,7 @@ func (*volumes) keepsChangeTimes(file *os.File) bool {
 	return err == nil && (name == "apfs" || name == "hfs")
 }
 
-func hasWriter(*os.File) (written, known bool) { return false, false }
+func (*volumes) hasWriter(*os.File) (written, known bool) { return false, false }
 
 // cleanMappedPages writes out the file's dirty pages. It avoids [os.File.Sync], which would also flush the drive.
 func (*volumes) cleanMappedPages(file *os.File) bool {

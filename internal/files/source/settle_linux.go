@@ -55,9 +55,15 @@ func dropPages(file *os.File) (closed bool) {
 	return false
 }
 
-func hasWriter(file *os.File) (written, known bool) {
+// hasWriter does not ask NFS or SMB, which refuse a lease with the same error if their server has granted none.
+func (v *volumes) hasWriter(file *os.File) (written, known bool) {
+	switch v.typeOf(int(file.Fd())) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, 0:
+		return false, false
+	}
 	err := disk.CheckNoWriter(file)
-	return err != nil, err == nil || errors.Is(err, unix.EAGAIN)
+	written = errors.Is(err, unix.EAGAIN)
+	return written, written || err == nil
 }
 
 // awaitWrite waits for any buffered write that is under way, however long it stalls. A write call holds the file's

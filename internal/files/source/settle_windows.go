@@ -1,6 +1,11 @@
 package source
 
-import "os"
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/windows"
+)
 
 type volumes struct{}
 
@@ -9,6 +14,15 @@ func (*volumes) keepsChangeTimes(*os.File) bool { return false }
 
 func (*volumes) cleanMappedPages(*os.File) bool { return false }
 
-func hasWriter(*os.File) (written, known bool) { return false, false }
+// hasWriter asks for a handle that shares the file with all but writers. A file server decides that for all its clients.
+func (*volumes) hasWriter(file *os.File) (written, known bool) {
+	handle, _, err := reOpenFile.Call(file.Fd(), windows.GENERIC_READ, windows.FILE_SHARE_READ|windows.FILE_SHARE_DELETE, 0)
+	if windows.Handle(handle) == windows.InvalidHandle {
+		written = errors.Is(err, windows.ERROR_SHARING_VIOLATION)
+		return written, written
+	}
+	_ = windows.CloseHandle(windows.Handle(handle)) // nothing was done with it
+	return false, true
+}
 
 func awaitWrite(*os.File) bool { return true }

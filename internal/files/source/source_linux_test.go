@@ -105,6 +105,9 @@ func TestChangesAreNoticed(t *testing.T) {
 		if same, err := s.Unchanged(t.Context()); same || err != nil {
 			t.Errorf("%s: Unchanged = %v, %v", name, same, err)
 		}
+		if want := "film/reel/a" + map[string]string{"add": "2", "relink": "l"}[name]; !strings.HasSuffix(s.Changed(), want) {
+			t.Errorf("%s: the change is said to be at %q", name, s.Changed())
+		}
 		if name == "replace" || name == "time put back" {
 			again, _ := scan(t, dir)
 			if now, err := contents(s); again.Fingerprint() == s.Fingerprint() || now == "frame" || err != nil {

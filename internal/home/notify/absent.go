@@ -94,34 +94,24 @@ func (c cursor) isNewTo(hook Hook) bool {
 	return c.Target != targetOf(hook) && (c.Target != "" || c.Through == 0)
 }
 
-// catchUp gives a hook that has moved here what runs without it have posted here since it left.
+// catchUp gives a hook that has moved here all that runs without it have posted here.
 func (o *Outbox) catchUp(q *queue, owner string, entries []entry) {
-	left, moved := o.leftAt(owner)
-	if !moved {
+	if !o.servedElsewhere(q.Hook, owner) {
 		return
 	}
 	for _, e := range entries {
 		waits := func(l *letter) bool { return l.age == e.age }
-		if e.age > left && e.Origin == 0 && e.Body != nil && e.About == "" && !slices.ContainsFunc(q.letters, waits) {
+		if e.Origin == 0 && e.Body != nil && e.About == "" && !slices.ContainsFunc(q.letters, waits) {
 			o.enter(entry{For: []string{q.Kind()}, Message: e.Message, Origin: e.age, age: e.age})
 		}
 	}
 }
 
-// leftAt returns the age of the last entry in the outboxes that an owner had before this one was made, if it had any.
-func (s stream) leftAt(owner string) (age int64, moved bool) {
-	made, _ := FirstOpened(s.dir) // it is locked, so the file is there
-	others, _ := s.beside()       // inheritAll warns of what can't be read
-	for _, other := range others {
-		owned, err := os.Stat(filepath.Join(other.dir, ownerName))
-		if err != nil || owned.ModTime().After(made) || !other.isOwnedBy(owner) {
-			continue
-		}
-		moved = true
-		entries, _ := other.read()
-		for _, e := range entries {
-			age = max(age, e.age)
-		}
-	}
-	return age, moved
+// servedElsewhere reports whether a hook has had another outbox for the same owner.
+func (s stream) servedElsewhere(hook Hook, owner string) bool {
+	others, _ := s.beside() // here and below, inheritAll warns of what can't be read
+	return owner != "" && slices.ContainsFunc(others, func(other stream) bool {
+		at, _, _ := other.cursorFor(hook, func(string) {})
+		return other.isOwnedBy(owner) || string(at.Owner) == owner
+	})
 }

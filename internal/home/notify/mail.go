@@ -40,6 +40,7 @@ type mailer struct {
 	MailOptions
 	server  *url.URL
 	address string // to dial
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	tls     *tls.Config
 	local   bool   // the server is on this machine
 	name    string // of this machine
@@ -68,7 +69,7 @@ func Mail(o MailOptions) (Hook, error) {
 	host := server.Hostname()
 	name, _ := os.Hostname() // else the greeting has the address
 	hook := mailer{
-		name: name, refused: new(atomic.Pointer[loginRefusal]),
+		name: name, refused: new(atomic.Pointer[loginRefusal]), dial: new(net.Dialer).DialContext,
 		MailOptions: o, server: server, address: net.JoinHostPort(host, strconv.FormatUint(port, 10)),
 		tls: &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}, local: host == "localhost" || net.ParseIP(host).IsLoopback(),
 	}

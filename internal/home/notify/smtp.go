@@ -23,8 +23,11 @@ import (
 )
 
 const (
-	// mailTimeout is how long a mail server may take for one mail.
-	mailTimeout = 4 * time.Minute
+	// answerTimeout is how long a mail server may stay silent. It is the longest wait of RFC 5321, 4.5.3.2: a client
+	// that hangs up sooner may repeat a mail that the server has taken.
+	answerTimeout = 10 * time.Minute
+	// mailTimeout ends a session with a server that never finishes an answer.
+	mailTimeout = time.Hour
 	// loginPause is how long a refused password rests, so that its account is not locked.
 	loginPause = 15 * time.Minute
 )
@@ -46,7 +49,9 @@ func (h mailer) send(ctx context.Context, msg *mail.Msg, notes string) error {
 	}
 	if h.Password != "" {
 		if err := client.Auth(h.login(client)); err != nil {
-			if !isPassing(err) && cutCode(err) == "" {
+			if demandsTLS(client, err) {
+				return fmt.Errorf("it demands TLS, which smtp:// does not use for this machine, so give the name on its certificate, or use smtps://: %w", err)
+			} else if !isPassing(err) && cutCode(err) == "" {
 				h.noteRefusal(notes, loginRefusal{time.Now(), err.Error(), h.Password})
 			}
 			return fmt.Errorf("sign in: %w", err)
@@ -57,17 +62,32 @@ func (h mailer) send(ctx context.Context, msg *mail.Msg, notes string) error {
 	return err
 }
 
+// demandsTLS reports whether a login was refused for want of encryption (RFC 3207, RFC 4954), and not for its password.
+func demandsTLS(client *smtp.Client, err error) bool {
+	_, encrypted := client.TLSConnectionState()
+	refusal, is := errors.AsType[*textproto.Error](err)
+	return !encrypted && is && (refusal.Code == 530 || refusal.Code == 538)
+}
+
+// A patientConn gives each read answerTimeout.
+type patientConn struct{ net.Conn }
+
+func (c patientConn) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(answerTimeout)) // the read reports a closed connection
+	return c.Conn.Read(p)
+}
+
 // connect returns a session that is greeted, and encrypted unless the server is on this machine. It ends with ctx.
 func (h mailer) connect(ctx context.Context) (*smtp.Client, error) {
-	dial, implicit := new(net.Dialer).DialContext, h.server.Scheme == "smtps"
-	if implicit {
-		dial = (&tls.Dialer{Config: h.tls}).DialContext
-	}
-	conn, err := dial(ctx, "tcp", h.address)
+	raw, err := h.dial(ctx, "tcp", h.address)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn, implicit := net.Conn(patientConn{raw}), h.server.Scheme == "smtps"
+	if implicit {
+		conn = tls.Client(conn, h.tls)
+	}
 	client, err := smtp.NewClient(conn, h.server.Hostname())
 	if err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/lab/kit/treetest"
@@ -148,5 +150,47 @@ func TestARunningHookTriesAChangedPassword(t *testing.T) {
 	}
 	if logins := s.count("AUTH"); logins != 2 || s.count(base64.StdEncoding.EncodeToString([]byte("\x00desk\x00new"))) != 1 {
 		t.Errorf("%d logins, want one with each password", logins)
+	}
+}
+
+// A slowConn rests before each answer.
+type slowConn struct {
+	net.Conn
+	rest time.Duration
+}
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(c.rest)
+	return c.Conn.Write(p)
+}
+
+func TestEachAnswerOfAMailServerHasItsOwnTime(t *testing.T) {
+	for rest, sent := range map[time.Duration]bool{5 * time.Minute: true, 11 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := new(scriptedServer)
+			h := s.mailer(t, "right", "Reel")
+			var serving sync.WaitGroup
+			defer serving.Wait()
+			h.dial = func(context.Context, string, string) (net.Conn, error) {
+				near, far := net.Pipe()
+				serving.Go(func() { s.serve(textproto.NewConn(slowConn{far, rest}), nil) })
+				return near, nil
+			}
+			err := h.Tell(t.Context(), Message{notes: t.TempDir()})
+			if (err == nil) != sent || fault.Later.Has(err) == sent || (s.count("Subject: Reel") == 1) != sent {
+				t.Errorf("a server that takes %s for each answer gives %v", rest, err)
+			}
+		})
+	}
+}
+
+func TestADemandForTLSIsNoRefusedPassword(t *testing.T) {
+	for _, answer := range []string{"530 STARTTLS first", "538 encrypt first"} {
+		s, m := startScripted(t, map[string]string{"AUTH": answer}), Message{notes: t.TempDir()}
+		for range 2 {
+			if err := s.mailer(t, "right", "Reel").Tell(t.Context(), m); !errors.Is(err, errRetryable) || !strings.Contains(err.Error(), "demands TLS") {
+				t.Errorf("%q gives %v", answer, err)
+			}
+		}
 	}
 }

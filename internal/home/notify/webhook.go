@@ -103,6 +103,18 @@ func (w webhook) Tell(ctx context.Context, m Message) error {
 		return nil
 	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge || code == http.StatusUnprocessableEntity:
 		return err // the server refuses this event, and may take the next
+	case code == http.StatusGone:
+		return Retryable(err) // the server wants no more, so the event waits for a person to mend the address
 	}
-	return fault.Later.Wrap(err)
+	return fault.Later.Wrap(pauseRequest{err, retryAfter(response.Header)})
+}
+
+// retryAfter returns the pause that an answer asks for, as seconds or as a date, up to repeatAfter.
+func retryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if date, err := http.ParseTime(value); err == nil {
+		return min(time.Until(date), repeatAfter)
+	}
+	seconds, _ := strconv.ParseUint(value, 10, 32) // 0 for nonsense, and the most for too many
+	return min(time.Duration(seconds)*time.Second, repeatAfter)
 }

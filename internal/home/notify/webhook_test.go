@@ -12,9 +12,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/lab/kit/treetest"
+	"baton/internal/system/progress"
 )
 
 // The server checks by the specification's formula, and not with the library that signs.
@@ -70,4 +73,48 @@ func TestAWebhookLeavesAConnectionThatGaveNoAnswer(t *testing.T) {
 		err = w.Tell(t.Context(), Message{})
 	}
 	treetest.Must(t, err)
+}
+
+// An onceRefusing server refuses its first post, and notes when each one came.
+type onceRefusing struct {
+	code       int
+	retryAfter string
+	posts      []time.Time
+}
+
+func (s *onceRefusing) RoundTrip(*http.Request) (*http.Response, error) {
+	if s.posts = append(s.posts, time.Now()); len(s.posts) > 1 {
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
+	return &http.Response{StatusCode: s.code, Header: http.Header{"Retry-After": {s.retryAfter}}, Body: http.NoBody}, nil
+}
+
+func TestAWebhookRestsAsItsServerAsks(t *testing.T) {
+	for _, c := range []struct {
+		server onceRefusing
+		want   time.Duration
+	}{
+		{onceRefusing{code: 429, retryAfter: "120"}, 2 * time.Minute},
+		{onceRefusing{code: 503, retryAfter: "Sat, 01 Jan 2000 00:10:00 GMT"}, 10 * time.Minute}, // fake time starts at that midnight
+		{onceRefusing{code: 503, retryAfter: "Fri, 31 Dec 1999 00:00:00 GMT"}, firstPause},
+		{onceRefusing{code: 429, retryAfter: "99999999999999999999"}, repeatAfter},
+		{onceRefusing{code: 429, retryAfter: "-5"}, firstPause},
+		{onceRefusing{code: 429}, firstPause},
+		{onceRefusing{code: 410}, repeatAfter},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hook, err := Webhook("http://hook.invalid", "")
+			treetest.Must(t, err)
+			w, _ := hook.(webhook)
+			w.transport = &c.server
+			o, err := openIn(t, t.TempDir(), progress.New(func(string) {}), nil, w)
+			treetest.Must(t, err)
+			o.Post(Message{ID: "a"})
+			time.Sleep(3 * repeatAfter)
+			o.Close()
+			if posts := c.server.posts; len(posts) != 2 || posts[1].Sub(posts[0]) != c.want || (o.Failure() != nil) != (c.server.code == http.StatusGone) {
+				t.Errorf("%+v, with the failure %v; want a pause of %s", c.server, o.Failure(), c.want)
+			}
+		})
+	}
 }

@@ -31,6 +31,8 @@ type Options struct {
 	Users           []string
 	Capacity        int64 // of each relay, in bytes
 	TimeScale       int
+	Format          int
+	Page            bool     // serve the receiving page, as `baton dev up` does unless it is told not to
 	Confine         []string // a command that wraps each node, unless the caller gives it another
 }
 
@@ -38,6 +40,9 @@ type Options struct {
 type Cluster struct {
 	Binary, Dir string
 	NetworkFile string
+	Page        string // its address, with [Options.Page]
+	PageServer  int    // the process that serves it, and is the browsers' gateway
+	withPage    bool
 	confine     []string
 
 	mu    sync.Mutex
@@ -69,7 +74,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Binary: options.Binary, Dir: dir, confine: options.Confine, users: map[string]*User{}}
+	c := &Cluster{Binary: options.Binary, Dir: dir, confine: options.Confine, withPage: options.Page, users: map[string]*User{}}
 	if c.Binary == InProcess {
 		c.runner = &Runner{nodes: map[string]*Node{}}
 	} else if err := c.startGuard(); err != nil {
@@ -85,6 +90,7 @@ func (o Options) flags() []string {
 	var flags []string
 	for name, value := range map[string]int64{
 		"--relays": int64(o.Relays), "--records": int64(o.Records), "--capacity": o.Capacity, "--time-scale": int64(o.TimeScale),
+		"--format":        int64(o.Format),
 		"--outbound-only": int64(o.OutboundOnly),
 	} {
 		if value != 0 {
@@ -180,6 +186,9 @@ func (n *Node) Card() string { return n.ID + "@" + n.Addr }
 func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	operator := c.Operator()
 	operator.Prefix, operator.runner = c.confine, c.runner
+	if c.runner == nil && !c.withPage {
+		operator.Env = append(operator.Env, "BATON_DEV_NO_PAGE=1")
+	}
 	if err := operator.Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
 		return err
 	}
@@ -188,15 +197,19 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 		return err
 	}
 	var described struct {
-		Network string
-		Nodes   []*Node
-		Users   map[string]*User
+		Network, Page string
+		PageServer    struct{ PID int } `json:"page_server"`
+		Nodes         []*Node
+		Users         map[string]*User
 	}
 	if err := json.Unmarshal(data, &described); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if verb == "up" {
+		c.Page, c.PageServer = described.Page, described.PageServer.PID
+	}
 	for _, node := range described.Nodes {
 		at := slices.IndexFunc(c.nodes, func(known *Node) bool { return known.Name == node.Name })
 		if at >= 0 && c.nodes[at].ID == node.ID {

@@ -4,6 +4,7 @@ import collections, csv, io, json, os, re, sys
 
 from members import MemberRules
 from newer import EDITS, NEVER, RECEIPT_LIFE, SLACK, NewerRules, fewest, result, when
+from outside import BrowserRules
 
 VIEWS, KEEPERS_LAG = ("status", "delivery", "proof", "report"), 120
 
@@ -42,7 +43,7 @@ class Delivery:
         return [op for op in self.ops if op["cmd"] == cmd]
 
 
-class Checker(NewerRules, MemberRules):
+class Checker(NewerRules, MemberRules, BrowserRules):
     def __init__(self, entries):
         self.broken, self.checked, self.places = [], collections.Counter(), collections.defaultdict(list)
         self.by = collections.defaultdict(list)
@@ -100,6 +101,7 @@ class Checker(NewerRules, MemberRules):
             self.need("O11 a change of epoch ends", False, None, f"{entry['args']} {entry['err']}")
         for entry in self.by["end"]:
             self.need("BR5/A1 no plaintext on nodes' disks", not entry["leaks"], None, entry["leaks"])
+            self.need("C3 no relay says that a copy made way", not entry.get("made_way"), None, entry.get("made_way"))
         known = {id: d for id, d in self.all.items() if d.story and self.sends[d.story["story"]]}
         for id, d in known.items():
             d.id, d.first = id, self.sends[d.story["story"]][0]
@@ -110,7 +112,7 @@ class Checker(NewerRules, MemberRules):
             self.command(op)
         for d in known.values():
             for rule in (self.states, self.order, self.registers, self.releases, self.terms, self.copies, self.receipts, self.listings, self.told,
-                         self.due_release, self.leases, self.versions, self.inheritance, self.loans, self.deputies, self.links, self.logs):
+                         self.due_release, self.leases, self.versions, self.inheritance, self.loans, self.room, self.removals, self.deputies, self.links, self.browsers, self.logs):
                 rule(d)
         self.deputations()
         self.withdrawals()
@@ -130,7 +132,7 @@ class Checker(NewerRules, MemberRules):
         self.need("U6 a result on success", results or rc != 0 or cmd in ("inbox", "sent", "watch", "deputy", "requests") or cmd in ("log", "request") and op["out"], op)
         if (rc == 4 or rc == 75 and "denies a record" in op["err"]) and "--node" in op["args"] and self.setup["options"].get("liars"):  # a liar was asked, and caught
             return
-        usual = {"send": [1], "receive": [1, 3], "verify": [4], "revoke": [1, 2], "watch": [1, 3], "proof": [1, 3]}.get(cmd, [1] if cmd in EDITS or "--wait" in op["args"] and op.get("old") else [3])
+        usual = {"send": [1], "receive": [1, 3], "verify": [4], "revoke": [1, 2], "watch": [1, 3], "proof": [1, 3]}.get(cmd, [1] if cmd in EDITS else [self.setup["options"].get("ended", 3)] if "--wait" in op["args"] and op.get("old") else [3])
         story = self.stories.get(op.get("story"), {})
         if cmd == "send" and "request" in story:  # the newer rules ask for the cause of each of these
             usual = [1, 3, 5]
@@ -371,6 +373,16 @@ class Checker(NewerRules, MemberRules):
         if seen and min(seen) < self.settled - 10 and self.by["end"] and d.disk:
             self.need("C14 released lots are deleted", not d.disk[-1][1], None, f"{d.id[:12]} {d.disk[-1][1]}")
 
+    def room(self, d):
+        """Every network here has room for all copies, so a relay gives up none that its lot needs."""
+        cheats = {f"relay-{i}" for i, _ in enumerate(filter(None, self.setup["options"]["cheats"].split(",")))}
+        for (_, was), (t, now) in zip(d.disk, d.disk[1:]):
+            if t > d.sent["t1"] and not d.ruin and not self.may_release(d, t):
+                wiped = {f["node"] for f in self.by["fault"] if f["fault"] in ("old", "empty", "drain", "retire") and f["t0"] < t < f["t1"] + 2 * SLACK}
+                lost = [(relay, lot) for relay in was.keys() - wiped - cheats for lot in range(d.lots) if (was[relay] & ~now.get(relay, 0)) >> lot & 1]
+                short = [(relay, lot) for relay, lot in lost if sum(mask >> lot & 1 for mask in now.values()) < d.story["terms"]["copies"]]
+                self.need("C3 no copy makes way on a network with room", not short, None, f"{d.id[:12]} {short} at {t:.1f}")
+
     def terms(self, d):
         """The times that a view shows are those that were asked for, and the data stays until then."""
         gone = self.ended(d)
@@ -458,6 +470,8 @@ class Checker(NewerRules, MemberRules):
             partly = any(o["cmd"] == "receive" and o["user"] == op["user"] and o["only"] and o["t0"] < op["t1"] for o in d.ops)
             if op.get("before"):
                 got = self.update(d, op)
+            elif op.get("bucket"):  # objects appear one by one
+                self.need("BU1 a key has only the sender's bytes", (got or {}).items() <= want.items(), op, got)
             else:
                 self.need("V2/BR3 whole or nothing", got in (None, want) or partly and got.items() <= want.items(), op, got)
             revoked = [w[2] for w in self.possible(d, who, op["t0"], op["t1"])]
@@ -568,7 +582,9 @@ class Checker(NewerRules, MemberRules):
         by_number = {op["n"]: op for op in self.ops}
         strip = lambda s: re.sub(r'"(name|from_name|my_state|my_standing|title)": "[^"]*",? ?', "", json.dumps({k: s.get(k) for k in ("delivery", "root", "state", "standing", "released", "handed_off", "recipients", "version", "replaces", "replaced_by", "borrows_from", "changes_only", "kept_for_later_version", "cancelled_by", "terms_by", "request", "from")}))
         for op in self.ops:
-            if op.get("of") is not None:
+            if op.get("of") is not None and not result(by_number[op["of"]]):
+                self.need("R11 only a proof that was saved verifies", not result(op), op)
+            elif op.get("of") is not None:
                 saved = strip(result(by_number[op["of"]])).replace(", }", "}")
                 kinds = [kind for kind, mark in (("a version", '"replaces": "'), ("a deputy's edit", '_by": {'), ("an upload by link", '"request": {')) if mark in saved]
                 for name in ["R11 a proof verifies, and says the same"] + [f"R11 the proof of {kind} says the same" for kind in kinds]:
@@ -601,7 +617,8 @@ def main(folders):
         totals["requests"].update(f"{op['cmd']} around a withdrawal" for op in checker.by["member"])
         totals["rules"] += checker.checked
         for op in checker.ops:
-            totals["requests"][op["cmd"] + "".join(" " + a for a in op["args"] if a in ("--node", "--wait", "--only"))] += 1
+            totals["requests"][op["cmd"] + "".join(" " + a for a in op["args"] if a in ("--node", "--wait", "--only", "--browser"))
+                               + " as a browser" * op.get("browser", False) + " with a bucket" * any(a.startswith("s3:") for a in op["args"])] += 1
             totals["clients"].update(["killed"] * ("signal" in op) + ["paused"] * len(op["pauses"]))
         totals["faults"].update(f"{f['node'].split('-')[0]} {f['fault']}" for f in checker.by["fault"])
         totals["deliveries"].update(d.story["plot"] for d in checker.all.values() if d.story)

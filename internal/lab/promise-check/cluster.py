@@ -84,7 +84,7 @@ class Cluster:
         self.users_program = first = options.old or BATON
         subprocess.run([first, "dev", "up", "--dir", self.dir, "--relays", str(options.relays), "--records", str(options.records),
                         "--outbound-only", str(options.outbound), "--time-scale", str(options.scale), "--users", ",".join(users)] + ["--gateway", ":0"] * bool(options.walled),
-                       check=True, stdout=subprocess.DEVNULL)
+                       check=True, stdout=subprocess.DEVNULL, env={**os.environ, "BATON_DEV_NO_PAGE": "" if options.browsers else "1"})
         described = json.load(open(self.dir + "/cluster.json"))
         subprocess.run([first, "dev", "down", "--dir", self.dir], check=True, stdout=subprocess.DEVNULL)
         self.network = described["network"]
@@ -106,6 +106,10 @@ class Cluster:
         }\n""")
         for gateway in self.gateways:
             nft(f"add rule inet rig out meta skgid {WALLED_GID} tcp dport != {gateway.port} reject with tcp reset\n")
+        self.page = described.get("page")
+        if self.page:  # its server is the browsers' gateway
+            self.gateways.append(Node(described["page_server"], NODE_GID - 1, history))
+            self.nodes.append(self.gateways[-1])
         for node, lie in [*zip(self.records, filter(None, options.liars.split(","))), *zip(self.relays, filter(None, options.cheats.split(",")))]:
             node.lie = lie
             node.command = [os.environ.get("BATONLAB", "batonlab"), "lie", "node", lie, "--dir", node.dir]

@@ -5,6 +5,7 @@ from random import choice, random as chance, uniform
 
 from cluster import BATON, CLIENT_GID, REGIONS, WALLED_GID, Cluster, History, Nemesis, together, tree
 from members import Withdrawal
+from outside import Bucket
 
 SENDERS, PEOPLE, WATCHERS = ["s0", "s1", "s2"], [f"p{i}" for i in range(8)], ["w0", "w1"]
 DEPUTIES = ["d0", "p7"]  # the second is a recipient too
@@ -24,7 +25,7 @@ class Driver:
             hook.write('#!/bin/sh\nprintf "%s\\t%s\\n" "$(date +%s.%N)" "$(cat)" >> "$HOOK_LOG"\n')
         os.chmod(self.hook, 0o755)
         self.c = Cluster(self.root, options, SENDERS + PEOPLE + WATCHERS + ["d0", "stranger"], self.history)
-        self.stories = []
+        self.stories, self.bucket = [], options.buckets and Bucket(self.root)
         self.lag = subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/lag.py", str(LAG_PORT)])
 
     def run(self, user, args, harm=0.0, span=0.15, after=None, until=None, env=None, direct=False, kind="op", poll=0.1, **facts):
@@ -32,7 +33,9 @@ class Driver:
         home = f"{self.c.dir}/users/{user}"  # guests too, since a liar looks for its callers' keys there
         op = {"n": next(self.numbers), "user": user, "cmd": args[0], "args": args, "pauses": [], "t0": time.time(), **facts}
         group = CLIENT_GID + random.randrange(4)
-        if not self.stop.is_set() and harm >= 0.15 and not until and chance() < self.o.frail:  # its line fails, and the user gives up
+        if facts.get("browser"):
+            pass  # the proxies and the wall stand for the program's ways
+        elif not self.stop.is_set() and harm >= 0.15 and not until and chance() < self.o.frail:  # its line fails, and the user gives up
             end, op["frail"], env = time.time() + 1.2, True, {"HTTPS_PROXY": f"http://127.0.0.1:{LAG_PORT + 1}"}
             until = lambda: time.time() > end
         elif not self.stop.is_set() and not direct and args[0] != "watch" and chance() < self.o.walled:
@@ -41,7 +44,7 @@ class Driver:
             op["lagged"], span, env = True, span + 0.6, {**(env or {}), "HTTPS_PROXY": f"http://127.0.0.1:{LAG_PORT}"}
         program = self.c.users_program
         op["old"] = program != BATON
-        process = subprocess.Popen([program, *args, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace",
+        process = subprocess.Popen([*([os.environ["BATONLAB"], "as-browser"] if facts.get("browser") else [program]), *args, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace",
                                    group=group, env={**os.environ, "BATON_HOME": home, "GOMAXPROCS": "2", **(env or {})})
         ended = threading.Event()
 
@@ -152,11 +155,12 @@ class Driver:
         time.sleep(5)
         self.c.sample()
         leaks = subprocess.run(["grep", "-rlF", MARK.decode(), *[n.dir for n in self.c.nodes]], capture_output=True, text=True).stdout
-        self.history.log("end", leaks=leaks.split())
+        self.history.log("end", leaks=leaks.split(), made_way=[r.name for r in self.c.relays if "made way" in open(r.dir + "/node.log", errors="replace").read()])
 
 
 class Story:
     """One package, and all that its sender and recipients do with it."""
+    bucket_share = 0
 
     def __init__(self, driver, plot, **more):
         self.d, self.plot, self.n = driver, plot, next(driver.numbers)
@@ -165,6 +169,7 @@ class Story:
         self.patience = float("inf")  # until when `status --wait` may run
         self.spare = random.sample(PEOPLE, len(PEOPLE))
         self.people, self.teams = [self.spare.pop() for _ in range(choice([1, 1, 2, 3]))], {}
+        self.page, self.buckets = None, {}  # the page of the link L; whether each user receives into the bucket
         self.locks, self.houses = {}, {}  # by a link's name: its passphrase, and the home that has used it
         facts = self.prepare(driver, plot, **more)
         self.files = f"{self.dir}/{self.name}"
@@ -179,7 +184,7 @@ class Story:
         return {"locked": locked, "lapse": lapse}, ["--link-passphrase"] * locked + ["--link-expires", f"{lapse}s"] * bool(lapse)
 
     def prepare(self, driver, plot):
-        size = {"big": choice([30, 80, 200, 700]) * 10**6, "early": 10**6, "halt": 2 * 10**6, "lease": 3 * 10**6, "park": choice([10**4, 10**6, 3 * 10**6]), "split": 100, "contest": 100, "huge": 1150 * 10**6, "ruin": choice([10**4, 10**6, 8 * 10**6])}.get(plot) or choice([100, 10**4, 10**5, 10**5, 10**6] + [6 * 10**6] * (plot == "life"))
+        size = {"big": choice([30, 80, 200, 700]) * 10**6, "early": 10**6, "halt": 2 * 10**6, "brief": 10**6, "lease": 3 * 10**6, "park": choice([10**4, 10**6, 3 * 10**6]), "split": 100, "contest": 100, "huge": 1150 * 10**6, "ruin": choice([10**4, 10**6, 8 * 10**6])}.get(plot) or choice([100, 10**4, 10**5, 10**5, 10**6] + [6 * 10**6] * (plot == "life"))
         size = (size if plot == "huge" else min(size, driver.o.largest * 10**6)) + 2 * self.n * (plot == "early")  # by which `sent` tells it
         self.bytes = size // 2 * 2 + 50 + 3 * len(MARK)
         self.span = 0.15 + size / 10**8
@@ -195,7 +200,9 @@ class Story:
             self.terms["expires"] = choice([0, 0, 0, 0, 1, 3, 8])
             if chance() < 0.3:
                 self.teams["T"] = [self.spare.pop(), self.spare.pop()]
-            if chance() < 0.3:
+            if plot != "early" and chance() < driver.o.browsers:
+                links, self.page, self.terms["keep"] = ["L"], driver.c.page, 86400
+            elif chance() < 0.3:
                 links = ["L"]
             if chance() < 0.25:
                 self.people.append(choice(WATCHERS))
@@ -203,20 +210,25 @@ class Story:
             self.span = 3
         if plot == "huge":  # two stripes, in under 6 GB of disk
             self.people, self.terms["copies"], self.span = self.people[:1], 2, 8
+        if plot == "brief":
+            self.terms["keep"] = 0
         if plot == "split":
             self.people, self.terms["keep"] = self.people[:choice([1, 2])], 1
         if plot in ("life", "early"):
             self.terms["copies"] = choice([3, 3, 3, 4])
             if chance() < 0.25 and not driver.o.outbound and driver.o.relays >= 9:
-                self.terms.update(regions=random.sample(REGIONS, 2), copies=3)
-        self.args = ["send", f"{self.dir}/{self.name}", "--to", ",".join(self.people), "--title", MARK.decode(), "--copies", str(self.terms["copies"]),
+                self.terms.update(regions=[REGIONS[0], choice(REGIONS[1:])] if self.page else random.sample(REGIONS, 2), copies=3)  # its gateway is in the first
+        source, self.bucket_share = f"{self.dir}/{self.name}", driver.o.buckets * (plot in ("life", "race"))
+        if chance() < self.bucket_share:
+            source = driver.bucket.store(source, f"story-{self.n}/{self.name}")
+        self.args = ["send", source, "--to", ",".join(self.people), "--title", MARK.decode(), "--copies", str(self.terms["copies"]),
                      "--keep", f"{self.terms['keep']}s", "--expires", f"{self.terms['expires']}s"]
         self.args += ["--to-any", "T=" + ",".join(self.teams["T"])] if self.teams else []
         protections, flags = self.link_terms()
-        self.args += ["--to-link", "L", *flags] if links else []
+        self.args += ["--to-link", "L", *flags] + ["--browser"] * bool(self.page) if links else []
         self.args += ["--regions", ",".join(self.terms["regions"])] if self.terms["regions"] else []
         self.args += ["--limit", "500kB"] * (plot == "early")
-        return {"links": links, **protections}
+        return {"links": links, "page": self.page, **protections}
 
     def run(self, user, args, **more):
         return self.d.run(user, args, story=self.n, delivery=more.pop("delivery", self.id), direct=bool(self.terms["regions"]), **more)
@@ -238,11 +250,15 @@ class Story:
         return self.people + [m for team in self.teams.values() for m in team]
 
     def receive(self, user, link=None, harm=0.3, only=None, timeout=None, **facts):
-        out = f"{self.dir}/in-{user}"
+        out, look = f"{self.dir}/in-{user}", tree
+        facts["browser"] = bool(self.page) and user.endswith("-L-0")  # and its rival has the program
+        facts["bucket"] = not facts["browser"] and self.buckets.setdefault(user, chance() < self.bucket_share)
+        if facts["bucket"]:
+            out, look = f"s3://rig/story-{self.n}/in-{user}", self.d.bucket.tree
         args = ["receive", *self.address(link), "--out", out] + ["--only", only] * bool(only) + ["--timeout", timeout] * bool(timeout)
         args += ["--limit", "400kB"] * (10**5 < self.bytes < 2 * 10**6 and not timeout and chance() < 0.4)  # slow enough for a lease
         for _ in range(6):
-            op = self.run(user, args, harm=harm, span=self.span, link=link, only=only, after=lambda op: {"tree": tree(f"{out}/{self.name}")}, **facts)
+            op = self.run(user, args, harm=harm, span=self.span, link=link, only=only, after=lambda op: {"tree": look(f"{out}/{self.name}")}, **facts)
             if op["rc"] not in (-9, -2, -15, 130):
                 break
         return op
@@ -380,7 +396,7 @@ class Story:
         elif sent := self.send({"split": 0, "huge": 0.7}.get(self.plot, 0.35)):
             self.id = sent["delivery"]
             self.note_links(sent)
-            if self.plot in ("ruin", "split", "contest", "huge", "park", "lease"):
+            if self.plot in ("ruin", "split", "contest", "huge", "park", "lease", "brief"):
                 return getattr(self, self.plot)()
             self.follow({"race": 0.4, "life": 4, "big": 6}[self.plot])
 
@@ -404,6 +420,28 @@ class Story:
         download = lambda: self.run(slow, ["receive", self.id, "--out", out, "--limit", f"{self.bytes / length / 1000:.0f}kB"], link=None, only=None, twin=True, leased=True,
                                     after=lambda op: {"tree": tree(f"{out}/{self.name}")})
         together(lambda: (download(), self.over.set()), rush, lambda: self.poll(6))
+
+    def brief(self):
+        """With `--keep 0`, all sign. Before that, one download may be killed once it shows on record. Then the sender looks until the data is gone."""
+        first, shown = self.people[0], threading.Event()
+        def spot():
+            while not shown.wait(0.1) and not self.over.is_set():
+                if any(line["percent"] for s in self.run(first, ["status", self.id])["out"] for line in s["recipients"]):
+                    shown.set()
+        if chance() < 0.4:
+            out = f"{self.dir}/{choice(['in', 'twin'])}-{first}"  # it is resumed, or left
+            together(spot, lambda: (self.run(first, ["receive", self.id, "--out", out, "--limit", "100kB"], link=None, only=None, until=shown.is_set,
+                                             after=lambda op: {"tree": tree(f"{out}/{self.name}")}), self.over.set()))
+        elif chance() < 0.4:
+            self.receive(first, harm=0, only="a.bin")
+        together(*[lambda u=u: self.receive(u, harm=0) for u in self.people])
+        for pause in 0, 1, 3:
+            time.sleep(pause)
+            self.run(self.sender, ["status", self.id])
+        def follow():
+            while not self.d.stop.wait(1.5) and not any(s["released"] for s in self.run(self.sender, ["status", self.id])["out"]):
+                pass
+        threading.Thread(target=follow).start()
 
     def halt(self):
         """Kills a send half way, and leaves it for the end of the run."""
@@ -524,13 +562,13 @@ class Version(Story):
             flags = ["--to-link", "L", *flags] * len(links) + ["--to-any", "T=" + ",".join(self.teams.get("T", []))] * len(self.teams)
             flags += ["--to", ",".join(self.people), "--title", MARK.decode(), "--keep", f"{self.terms['keep']}s", "--expires", f"{self.terms['expires']}s"]
             os.makedirs(f"{self.shared}/{self.name}/sub")
-            changes = {"a.bin": 2_200_000, "sub/b.txt": 50, "sub/c.bin": 1_200_000, "sub/d.bin": 300_000}
+            changes = {"a.bin": 2_200_000, "sub/b.txt": 50, "sub/c.bin": 1_200_000, "sub/d.bin": 300_000} | {f"sub/cut-in-{depth}": 50 for depth in (2, 3, 4)}
         else:
             self.shared, self.name, self.sender, self.terms, self.depth = earlier.shared, earlier.name, earlier.sender, earlier.terms, earlier.depth + 1
             facts, links = {"replaces": earlier.id, "inherits": chance() < 0.7, "changes_only": chance() < 0.15}, []
             self.people = [] if facts["inherits"] else list({*earlier.people[:2], self.people[0]})
             flags = ["--replaces", earlier.id] + ["--to", ",".join(self.people)] * bool(self.people) + ["--changes-only"] * facts["changes_only"] + ["--limit", "500kB"] * (chance() < 0.6)
-            changes = dict(random.sample([("sub/b.txt", 50), ("sub/d.bin", choice([0, 300_000])), (f"new-{self.n}", choice([10, 600_000]))], 2))
+            changes = dict(random.sample([("sub/b.txt", 50), ("sub/d.bin", choice([0, 300_000])), (f"new-{self.n}", choice([10, 600_000]))], 2)) | {f"sub/cut-in-{self.depth}": 0}
         for name, length in changes.items():  # never in place, since the story's own copy is made of hard links
             if os.path.exists(path := f"{self.shared}/{self.name}/{name}"):
                 os.remove(path)
@@ -555,10 +593,13 @@ class Version(Story):
             before = tree(f"{out}/{self.name}")
             args = ["receive", *self.address(link), "--out", out, "--overwrite"] + ["--timeout", timeout] * bool(timeout) + ["--limit", "1500kB"] * (chance() < 0.3)
             planned = lambda: bool(glob.glob(f"{out}/.baton-*/plan") + glob.glob(f"{out}/{self.name}/.baton-*/plan"))
-            found = lambda op: {"tree": tree(f"{out}/{self.name}"), "planned": planned(), "aside": [sum for name, sum in (tree(out) or {}).items() if ".partial/aside/" in name]}
+            kept = lambda: {name: sum for name, sum in (tree(out) or {}).items() if name.startswith("baton-old-files-")}
+            aside = lambda: [sum for name, sum in (tree(out) or {}).items() if ".partial/aside/" in name]
+            kept_before = kept()
+            found = lambda op: {"kept_before": kept_before, "kept": kept(), "tree": tree(f"{out}/{self.name}"), "planned": planned(), "aside": aside()}
             for left in reversed(range(6)):  # the last run is never killed
                 aim = {"until": planned, "poll": 0.0005} if before and harm and left and chance() < 0.4 else {"harm": harm * bool(left)}
-                op = self.run(user, args, span=self.span, link=link, only=None, before=before, resumes=planned(), after=found, **aim, **facts)
+                op = self.run(user, args, span=self.span, link=link, only=None, before=before, aside_before=aside(), resumes=planned(), after=found, **aim, **facts)
                 if op["rc"] not in KILLED:
                     break
             folder["depth"] = self.depth
@@ -695,7 +736,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("out")
     for name, default in dict(seconds=120, workers=5, relays=9, outbound=0, records=5, scale=10, rest=3.0, settle=15, largest=200, clients=1, reruns=0.3, lag=0.3,
-                              deputies=0.0, frail=0.0, walled=0.0, linger=0, seed=0, old="", late=0.35, stay=0, liars="", cheats="", faults="records,outage,jitter,relays", stories="life,life,race,race,race").items():
+                              deputies=0.0, frail=0.0, walled=0.0, browsers=0.0, buckets=0.0, linger=0, seed=0, old="", ended=3, late=0.35, stay=0, liars="", cheats="", faults="records,outage,jitter,relays", stories="life,life,race,race,race").items():
         parser.add_argument("--" + name, type=type(default), default=default, help=" ")
     options = parser.parse_args()
     if os.environ.get("RIG_INSIDE") != "1":  # all cuts stay in a network namespace of its own
@@ -708,6 +749,9 @@ def main():
         driver.main()
     finally:
         driver.lag.kill()
+        if driver.bucket:
+            driver.bucket.server.kill()
+            driver.bucket.server.wait()
         driver.c.close()
         for node in driver.c.nodes:
             shutil.copy(node.dir + "/node.log", f"{options.out}/{node.name}.log")

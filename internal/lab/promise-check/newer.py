@@ -1,5 +1,5 @@
 """The rules for releases and leases, versions, deputies, protected links, upload links and the log. They are a part of check.py's Checker."""
-import functools
+import collections, functools
 from datetime import datetime
 
 NEVER = float("inf")
@@ -24,6 +24,11 @@ def length(key, term):
 
 def fewest(held, lots):
     return min((sum(mask >> lot & 1 for mask in held.values()) for lot in range(lots)), default=0)
+
+
+def finished(op):
+    """Whether a receive has ended its own lease, which earlier releases never do."""
+    return op["rc"] == 0 and not op.get("old")
 
 
 class NewerRules:
@@ -89,7 +94,9 @@ class NewerRules:
         return max(times)
 
     def due_release(self, d):
-        """A release comes once its term has run and, unless it is by a cancel, a lease has run since the last download. Only those add time."""
+        """A release comes once its term has run and, unless it is by a cancel, a lease has run since the last download that was cut short.
+
+        Only those add time. A faulty record node may not learn that a download has finished, so after a fault every download counts."""
         revoked = lambda op: {w[2] for w in self.possible(d, op["link"] or op["user"], op["t0"], op["t1"])} == {True}
         downloads = [op for op in d.ops if op["cmd"] == "receive" and not revoked(op)]  # a revoked recipient can't renew its lease
         for v in d.views:
@@ -100,26 +107,44 @@ class NewerRules:
             handoff = min([o.t1 for o in d.views if o.s.get("handed_off")] + [d.sent["t1"]])
             last = max([op["t1"] for op in edits] + [handoff])
             fetched = [op["t1"] for op in downloads if op["t0"] < v.t1]
+            calm = not self.setup["options"].get("liars") and not any(f["t0"] < v.t1 for f in self.by["fault"])
+            unended = [op["t1"] for op in downloads if op["t0"] < v.t1 and not (calm and finished(op))]
             for user in (who for who in v.lines if who.startswith("w")):
                 fetched.append(max([t for by, e, t, _ in d.events if by == user and e["event"] in ("received", "ended", "untrusted")], default=NEVER))
-            lease = [(max(fetched), HELD * max(LEASE / self.scale, 10))] if fetched else []
+                unended.append(fetched[-1])
+            lease = [(max(unended), HELD * max(LEASE / self.scale, 10))] if unended else []
             if v.s.get("cancelled"):
                 if self.overdue([(min(o.t1 for o in d.views if o.s.get("cancelled")), 0)] + loans, v.t0):
                     self.need("C14/LE4 a cancel releases at once" + ", or with the last loan" * bool(loans[0][0]), v.s["released"], v.op, d.id[:12])
             elif all(op["rc"] == 0 for op in edits):  # an unfinished promise holds the data for 72 hours
                 ways = [[(max([op["t1"] for op in edits if "expires" in op] + [handoff]), v.s["expires_seconds"]), (last, 0)]] if v.s.get("expires") else []
                 ways += [[(max([op["t1"] for op in edits if "who" in op] + [handoff] + fetched), v.s["keep_seconds"]), (last, 0)]] if v.s["standing"] == "delivered" else []
+                ways = [way + [(max(fetched, default=0), 0)] for way in ways]
                 if any(self.overdue(way + lease, v.t0) for way in ways):
+                    if not lease and fetched and v.s["standing"] == "delivered" and not v.s["keep_seconds"]:
+                        self.need("C14 --keep 0 releases soon after the last finished download", v.ended, v.op, f"{d.id[:12]} {v.t0 - max(fetched):.0f} s after it")
                     self.need("C14 a due release comes" + ", after the lease" * bool(lease), v.s["released"] if any(self.overdue(way + lease + loans, v.t0) for way in ways) else v.ended, v.op, f"{d.id[:12]} {v.t0 - max([last] + fetched):.0f} s after the last edit or download")
 
+    def leased_until(self, d, v, who):
+        """Returns the least time to which the download that v shows holds the data, whichever of who's receives it was.
+
+        Its report came after its start, and a later receive's finish does not end its lease."""
+        percent = v.lines[who]["percent"]
+        less = max([u.t0 for u in d.views if u.t1 < v.t0 and who in u.lines and u.lines[who]["percent"] < percent], default=0)
+        sources = [op for op in d.edits("receive") if (op["link"] or op["user"]) == who and op["t0"] < v.t1 and (op["rc"] != 0 or op["t1"] > less)]
+        has_files = lambda op: op["tree"] and (op["only"] or d.story["tree"].items() <= op["tree"].items())  # it may be killed just after its last report
+        hold = (1 if self.setup["options"]["old"] else HELD) * max(LEASE / self.scale, 10)
+        return min([op["t0"] + hold * (not (finished(op) or op["rc"] != 0 and has_files(op))) for op in sources], default=0)
+
     def leases(self, d):
-        """A download whose progress was on record before anything was due keeps the delivery for a lease."""
+        """A download whose progress was on record before anything was due keeps the delivery for a lease, or until it has finished."""
         ended = self.ended(d)
-        begun = [min(self.tries(d, who)) for v in d.views for who, line in v.lines.items()
-                 if line["state"] == "receiving" and line["percent"] and self.tries(d, who) and not any(w[2] for w in self.writes(d, who)) and not self.may_release(d, v.t1 + SLACK, signing=False)
-                 and v.s["standing"] == "in_custody" and who not in sum(d.story["teams"].values(), [])]
-        if begun and ended < NEVER and not self.may_be_cancelled(d, ended):
-            self.need("LE1/LE2 a lease keeps the data", ended >= max(begun) + max(LEASE / self.scale, 10), None, f"{d.id[:12]} ended {ended - max(begun):.0f} s after the download began")
+        until = max([self.leased_until(d, v, who) for v in d.views for who, line in v.lines.items()
+                     if line["state"] == "receiving" and line["percent"] and not who.startswith("w") and not any(w[2] for w in self.writes(d, who))
+                     and v.s["standing"] == "in_custody" and not self.may_release(d, v.t1 + SLACK, signing=False)], default=0)
+        last = max([op["t0"] for op in d.edits("receive") if finished(op)], default=0)
+        if until > last and ended < NEVER and not self.may_be_cancelled(d, min(ended, until)):
+            self.need("LE1/LE2 a lease keeps the data" + ", though a later download has finished" * bool(last), ended >= until, None, f"{d.id[:12]} ended {until - ended:.1f} s too soon")
 
         for op in d.edits("receive"):
             who = op["link"] or op["user"]
@@ -130,7 +155,8 @@ class NewerRules:
                 self.need("LE1 a running download outlasts the terms", op["rc"] == 0, op, op["err"][-200:])
             if result(op) and result(op)["received_bytes"] > d.story["bytes"] and ended < NEVER and (op.get("leased") and held or not self.may_release(d, op["t1"], signing=False)):
                 progress = op["t1"] - SLACK if op.get("leased") and not self.away(op["t1"] - 3, op["t1"] - 3, None) else op["t0"]
-                self.need("LE2 the data stays a lease after a download", ended >= progress + max(LEASE / self.scale, 10), op, f"ended {ended - op['t1']:.1f} s after it")
+                self.need("LE2 the data stays a lease after a download" if op.get("old") else "LE2 the data stays until a download has finished",
+                          ended >= progress + max(LEASE / self.scale, 10) * bool(op.get("old")), op, f"ended {ended - op['t1']:.1f} s after it")
 
     # Versions.
 
@@ -240,11 +266,10 @@ class NewerRules:
                         self.need("VE8 revoke warns of the other version", f"{other.id[:12]}, is still for" in op["err"], op, still)
         for op in old.ops + d.ops:
             if op["cmd"] == "receive" and result(op) and result(op)["complete"] and not op["link"]:
-                number = result(self.all[op["delivery"]].sent).get("version", 1)
+                number = (result(self.all[op["delivery"]].sent) or {}).get("version", 1)
                 for v in d.views + old.views:
                     if v.op["cmd"] == "status" and len(v.op["args"]) == 2 and v.user == d.story["sender"] and v.t0 > max(op["t1"], d.sent["t1"]) and not v.lines.get(op["user"], {"revoked": True}).get("revoked"):
-                        house = next(line for line in v.s["recipients"] if v.lines[op["user"]] in line.get("team", [line]))
-                        self.need("VE12 status has the latest version signed for", house.get("has_version", 0) >= number, v.op, f"{op['user']} after op {op['n']}")
+                        self.need("VE12 status has the latest version signed for", v.lines[op["user"]].get("has_version", 0) >= number, v.op, f"{op['user']} after op {op['n']}")
         for v in d.views + old.views:
             for who, line in v.lines.items():
                 if line.get("has_delivery"):
@@ -283,6 +308,8 @@ class NewerRules:
         want, before, got, r = d.story["tree"], op["before"], op["tree"] or {}, result(op)
         got = {name: sum for name, sum in got.items() if r or ".baton-" not in name}  # only an unfinished update may leave scratch files
         self.need("VE14 an update leaves each file old or new", all(got.get(name) in (want.get(name), before.get(name)) or name not in got and op.get("planned") and before[name] in op["aside"] for name in want | before | got), op, got)
+        if "kept" in op and not op["old"]:
+            self.cut_files(op, want, got)
         if not r:
             whole = got == {name: sum for name, sum in before.items() if ".baton-" not in name} or want.items() <= got.items()
             if op["rc"] == -9 or op.get("signal") and op["t1"] - op["signalled"] > 1:
@@ -293,6 +320,24 @@ class NewerRules:
         stay = got.keys() - want.keys()
         self.need("VE15 an update names the files that stay", all(any(path.endswith(name) for path in r.get("extra", [])) for name in stay), op, stay)
         return {name: sum for name, sum in got.items() if name in want}
+
+    def cut_files(self, op, want, got):
+        """A file that the new version lacks stays in place or moves to the old files. Only a stopped update may have it in its hidden folder."""
+        r, moved = result(op), op["kept"].items() - op["kept_before"].items()
+        self.need("VE15 an update leaves the old files alone", op["kept_before"].items() <= op["kept"].items(), op, op["kept"])
+        for name, sum in op["before"].items():
+            if name not in want and ".baton-" not in name:
+                folders = [path.split("/")[0] for path, kept in moved if kept == sum and path.endswith("/" + name)]
+                self.need("VE15 an update deletes no cut file", got.get(name) == sum or folders or not r and op["planned"] and sum in op["aside"], op, name)
+                if r and folders:
+                    self.need("VE15 an update names the folder of old files", r.get("old_files", "").endswith(tuple(folders)), op, folders)
+        for sum in op.get("aside_before", []):
+            self.need("VE15 a resumed update deletes no cut file", sum in [*got.values(), *op["kept"].values(), *op["aside"]] or self.replaced(op, sum), op, sum)
+
+    def replaced(self, op, sum):
+        """Reports whether a version that this folder was updated to has another file under a name that these bytes had."""
+        updates = [o for o in self.ops if o.get("before") and o["user"] == op["user"] and o["t0"] <= op["t0"]]
+        return any(kept == sum and name in self.stories[o["story"]]["tree"] for o in updates for name, kept in o["before"].items())
 
     # Deputies.
 
@@ -310,7 +355,22 @@ class NewerRules:
         for op in self.deputings:
             if op["args"][1] == "list" and op["rc"] == 0:
                 for who in "d0", "p7":
-                    self.need("DE4/DE5 the list of deputies is true", any(line["name"] == who for line in op["out"]) in self.deputy(op["user"], who, op["t0"], op["t1"]), op, who)
+                    self.need("DE4/DE5 the list of deputies is true", any(line["name"] == who and not line.get("removing") for line in op["out"]) in self.deputy(op["user"], who, op["t0"], op["t1"]), op, who)
+
+    def removals(self, d):
+        """After a `deputy remove`, the log has no more edits by the sender than the sender has asked for."""
+        sender = d.story["sender"]
+        began = min([op["t0"] for op in d.ops if op["cmd"] in EDITS and op["user"] != sender], default=NEVER)
+        removed = min([op["t0"] for op in self.deputings if op["user"] == sender and op["args"][1] == "remove" and op["t1"] > began], default=NEVER)
+        for log in (op for op in d.edits("log") if op["rc"] == 0 and op["t1"] > removed):
+            own = [op for op in d.ops if op["cmd"] in EDITS and op["user"] == sender and op["t0"] < log["t1"]]
+            signed = collections.Counter((line["event"], self.users.get(line.get("recipient"))) for line in log["out"] if self.users.get(line.get("by")) == sender)
+            asked = collections.Counter(("added", who) for who in d.story["people"] + sum(d.story["teams"].values(), []))
+            for op in own:
+                events = {"add": ["added"] + ["revoked"] * (op["rc"] != 0), "revoke": ["revoked"], "expire": ["terms_changed"], "cancel": ["cancelled"]}.get(op["cmd"], [])
+                asked.update((event, who) for event in events for who in op.get("who", [None]))
+            unasked = [(event, who) for event, who in signed - asked if (event in ("terms_changed", "cancelled") or event in ("added", "revoked") and who) and not self.implied(d, event)]
+            self.need("DE5 a removal signs nothing in the sender's name", not unasked, log, unasked)
 
     def deputies(self, d):
         sender = d.story["sender"]
@@ -375,7 +435,7 @@ class NewerRules:
 
     def links(self, d):
         for op in d.ops:
-            if op["cmd"] not in ("peek", "receive") or not op["link"] or not any(a.startswith("baton-link") for a in op["args"]):
+            if op["cmd"] not in ("peek", "receive") or not op["link"] or not any("baton-link" in a for a in op["args"]):
                 continue
             name, (earliest, latest) = op["link"], self.lapse(d, op["link"])
             used = min(self.tries(d, name), default=NEVER)
@@ -440,12 +500,8 @@ class NewerRules:
 
     # The log.
 
-    def implied(self, d, event, t):
-        """Reports whether the sender may have signed an edit by another command: a version follows the earlier one, and a removal overrules a deputy's unfinished edit."""
-        cmd = {"revoked": "add", "terms_changed": "expire"}.get(event)
-        removals = [op for op in self.deputings if op["user"] == d.story["sender"] and op["args"][1] == "remove" and op["t0"] < t]
-        if any(r["args"][2] == op["user"] and op["t0"] < r["t1"] and (op["rc"] != 0 or r["t0"] < op["t1"]) for op in d.edits(cmd) for r in removals):
-            return True
+    def implied(self, d, event):
+        """Reports whether the sender may have signed an edit by another command: a version follows the earlier one."""
         return event == "revoked" and d.carried or event == "terms_changed" and any(len(self.first_terms(d, key)) > 1 for key in ("keep", "expires"))
 
     def logs(self, d):
@@ -481,7 +537,7 @@ class NewerRules:
                     self.need("LG1 the log leaves nothing out", has("replaced"), op, "replaced")
             for (event, by, whom), line in zip(lines, (line for line in op["out"] if line["source"] == "record")):
                 cmds = {"revoked": ("revoke", "add"), "terms_changed": ("expire",), "widened": ("widen",), "cancelled": ("cancel",), "signed": ("receive",), "collected": ("receive",), "link_used": ("receive",)}.get(event)
-                if cmds and by[0] != "w" and not (by == sender and self.implied(d, event, op["t1"])):
+                if cmds and by[0] != "w" and not (by == sender and self.implied(d, event)):
                     self.need("LG1/DE3 the log has only what its signer did", any(o["cmd"] in cmds and o["user"].startswith(by) and o["t0"] < op["t1"] for o in d.ops), op, (event, by, whom))
                 if event in ("handed_off", "signed"):
                     self.need("LG3 the nodes date handoffs and receipts", line["clock"] == "record_nodes" and d.first["t0"] <= when(line["time"]) <= op["t1"] + 1, op, event)

@@ -206,10 +206,40 @@ def operator_ends(step, rc):
     return lambda c, op, note: next(s for s in c.by["operator"] if s["step"] == step).update(rc=rc)
 
 
+def dropped_copy(c, op, note):
+    d = noted(c, note)
+    at = next(i for i, (t, _) in enumerate(d.disk) if note.endswith(f"{t:.1f}"))
+    d.disk[at][1].update({relay: mask & ~1 for relay, mask in d.disk[at][1].items()})
+
+
+def ends_with_the_receipt(c, op, note):
+    d = noted(c, note)
+    signed = max(o["t1"] for o in d.edits("receive") if result(o))
+    next(v for v in d.views if v.t0 > signed).s["released"] = True
+
+
+def restated(lines, ids):
+    return lines + [{**lines[0], "event": "terms_changed"}] * 9
+
+
 NEWER = {
+    "BU1 a key has only the sender's bytes": lambda c, op, note: op.update(tree={"a.bin": "other"}),
+    "WB1 a link opens on the sender's page, and on no other": lambda c, op, note: [link.update(link="https://other.example/#" + link["link"]) for link in result(op)["links"]],
+    "WB1 the record has the sender's page, and no other": lines_show(page="https://other.example/"),
+    "WB2 the record says whether a browser has used a link": lambda c, op, note: [line.update(browser=not line.get("browser")) for s in statuses(op) for line in s["recipients"]],
+    "LE1/LE2 a lease keeps the data, though a later download has finished": ends_with_the_receipt,
+    "C14 --keep 0 releases soon after the last finished download": shows(released=False, kept_for_later_version=False),
+    "C3 no copy makes way on a network with room": dropped_copy,
+    "C3 no relay says that a copy made way": lambda c, op, note: c.by["end"][0].update(made_way=["relay-0"]),
+    "DE5 a removal signs nothing in the sender's name": log_is(restated),
+    "VE15 an update deletes no cut file": lambda c, op, note: op.update(kept=op["kept_before"], aside=[]),
+    "VE15 a resumed update deletes no cut file": lambda c, op, note: op["aside_before"].append("gone"),
+    "VE15 an update leaves the old files alone": lambda c, op, note: op["kept_before"].update(gone="old"),
+    "VE15 an update names the folder of old files": lambda c, op, note: result(op).pop("old_files"),
     "C14/LE4 a cancel releases at once, or with the last loan": shows(released=False),
     "LE1 a running download outlasts the terms": ends(3),
     "LE2 the data stays a lease after a download": lambda c, op, note: early_end(c, op, op["delivery"]),
+    "LE2 the data stays until a download has finished": lambda c, op, note: early_end(c, op, op["delivery"]),
     "VE5 a version has the term that the earlier one had at its handoff": shows(expires_seconds=1e-5),
     "VE14 a killed update leaves one whole version, or its plan (mixed)": lambda c, op, note: op.update(planned=False),
     "A9/DE7 all others go on": ends(3),

@@ -48,9 +48,9 @@ func (r *run) noteInReach(cut workload.Fault) {
 
 // markStranded marks the recipients that were at work during the cut, on a delivery
 // that was handed off before it, and of which too little was in reach.
-func (p *Played) markStranded(cut workload.Fault) {
+func (p *Played) markStranded(cut workload.Fault, relays int) {
 	for _, send := range p.Trips {
-		if !send.Sends() || send.ID == "" || send.Started+send.Wait > cut.At || canRebuild(send, p.InReach) {
+		if !send.Sends() || send.ID == "" || send.Started+send.Wait > cut.At || canRebuild(send, p.InReach, relays) {
 			continue
 		}
 		for i, t := range p.Trips {
@@ -62,9 +62,9 @@ func (p *Played) markStranded(cut workload.Fault) {
 }
 
 // canRebuild reports whether copies have enough lots of each stripe of a send of one file.
-func canRebuild(send Trip, copies []Copy) bool {
+func canRebuild(send Trip, copies []Copy, relays int) bool {
 	const listingBytes = 80
-	g, _ := geometry.Plan(listingBytes, send.Bytes) // it was sent
+	g, _ := geometry.PlanAmong(relays, listingBytes, send.Bytes) // it was sent
 	lots, seen := make([]int, g.Stripes()), map[int]bool{}
 	for _, c := range copies {
 		if c.Delivery == send.ID && c.Lot < g.Lots() && !seen[c.Lot] {

@@ -19,7 +19,7 @@ func TestOnlyRecipientsWithTooFewLotsInReachAreStranded(t *testing.T) {
 		for lot := range lots {
 			p.InReach = append(p.InReach, Copy{"a", lot}, Copy{"a", lot}, Copy{"b", lot + 1})
 		}
-		p.markStranded(workload.Fault{At: 100 * time.Second, For: 40 * time.Second})
+		p.markStranded(workload.Fault{At: 100 * time.Second, For: 40 * time.Second}, 8)
 		for i, got := range p.Trips {
 			if want := i == 1 && lots < g.Data; got.Stranded != want {
 				t.Errorf("with %d lots in reach, trip %d is stranded: %t", lots, i, got.Stranded)

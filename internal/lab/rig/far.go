@@ -25,6 +25,7 @@ type Far struct {
 	Bytes               int64
 	Senders, Recipients int    // each sender has recipients of its own
 	Source              string // a file to send in place of Bytes of new data
+	Downloads           string // see [Plan]
 	Copies              int    // or 0
 	SendOnly            bool
 	Timeout             time.Duration // of one command
@@ -49,7 +50,7 @@ func (f Far) Plan() Plan {
 	const nodeMTU = 9000 // which spares the machine
 	p := Plan{
 		Workload: workload.Workload{Seed: f.Seed, TimeScale: 1, Timeout: f.Timeout}, RoundTrips: farTrips, Congestion: f.Congestion, NodeMTU: nodeMTU,
-		Users: f.Users, Broken: map[int]bool{}, Source: f.Source, Copies: cmp.Or(f.Copies, workload.Copies), SendFlags: []string{"--verbose"},
+		Users: f.Users, Broken: map[int]bool{}, Source: f.Source, Downloads: f.Downloads, Copies: cmp.Or(f.Copies, workload.Copies), SendFlags: []string{"--verbose"},
 		InStages: true, Kill: f.Kill, WatchRepair: f.Kill > 0, SendOnly: f.SendOnly,
 	}
 	if p.Users.Loss = f.LossPercent / 100; f.Kill > 0 {

@@ -9,11 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/lines"
+	"baton/internal/lab/rig/spent"
 	"baton/internal/lab/workload"
 	"baton/internal/system/wait"
 )
@@ -119,27 +118,25 @@ func (r *run) hostsOn(machine int) string {
 func (r *run) meter(ctx context.Context) {
 	machine := Machine{Number: r.Self, Hosts: r.hostsOn(r.Self)}
 	var uplink []float64
-	var last [3]float64
+	var lastCores spent.CoreTime
+	var lastSent int64
 	for at := time.Duration(0); r.await(ctx, at) == nil; at += meterEvery {
-		system, err := procfs.NewDefaultFS()
+		cores, err := spent.Cores()
 		if err != nil {
 			break
 		}
-		stat, err := system.Stat()
-		r.check(err)
-		cpu, sent := stat.CPUTotal, int64(0)
+		var sent int64
 		for _, p := range r.relays {
 			if !p.Remote && !p.OutboundOnly {
 				up, _ := p.Moved()
 				sent += up
 			}
 		}
-		now := [3]float64{cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal, cpu.Idle + cpu.Iowait, float64(sent)}
-		if busy, idle := now[0]-last[0], now[1]-last[1]; at > 0 {
-			machine.Busy = append(machine.Busy, round(busy/max(busy+idle, 0.01)))
-			uplink = append(uplink, (now[2]-last[2])*8/1e6/meterEvery.Seconds()/r.ReachableUplink())
+		if busy, _ := cores.Since(lastCores); at > 0 {
+			machine.Busy = append(machine.Busy, round(busy))
+			uplink = append(uplink, float64(sent-lastSent)*8/1e6/meterEvery.Seconds()/r.ReachableUplink())
 		}
-		last = now
+		lastCores, lastSent = cores, sent
 	}
 	if r.Loopback {
 		uplink = nil

@@ -41,6 +41,7 @@ type Plan struct {
 
 	Files            int    // in each package; more than 1 make it a folder
 	Source           string // a file to send in place of new data
+	Downloads        string // a folder for the recipients' files, or empty for the run's own
 	Copies           int
 	Flags, SendFlags []string // of every transfer, and of sends alone
 
@@ -53,6 +54,7 @@ type Plan struct {
 	SendOnly    bool
 
 	PlainTCP bool // is timed on some users' lines first
+	Table    bool // of where the time goes: see package spent. It is off by default, since sampling many users takes CPU
 	Mend     bool // the run goes on until what is kept has all its copies again
 }
 
@@ -86,9 +88,9 @@ func (r *run) cast() {
 		r.ports = append(r.ports, r.lines.Add(at, line.Mbit, line.Queue, mtu))
 		return r.ports[len(r.ports)-1]
 	}
-	r.network.Desk = add(r.Records[0], lines.Place{Sound: true}, r.NodeMTU).Host
+	r.network.Desk = add(r.Records[0], lines.Place{Sound: true, Alone: r.Apart}, r.NodeMTU).Host
 	for _, line := range r.Records {
-		r.records = append(r.records, add(line, lines.Place{Sound: true}, r.NodeMTU))
+		r.records = append(r.records, add(line, lines.Place{Sound: true, Alone: r.Apart}, r.NodeMTU))
 	}
 	for i, relay := range r.Relays {
 		at := add(relay.Line, lines.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
@@ -102,7 +104,7 @@ func (r *run) cast() {
 	for i, d := range r.Deliveries {
 		p := r.newParcel(i)
 		for user, trip := range append([]workload.Trip{d.Sender}, d.Recipients...) {
-			at := add(trip.Line, lines.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
+			at := add(trip.Line, lines.Place{Trip: r.Users.Trip, Loss: r.Users.Loss, Alone: r.Apart}, r.Users.MTU)
 			at.SetRates(r.Directions(trip.Mbit, user > 0))
 			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
 			if r.Users.Router != nil {

@@ -51,7 +51,7 @@ func Play(ctx context.Context, stage Stage, plan Plan) (_ Played, err error) {
 	r.network.Config, r.network.TimeScale = stage.Config, plan.TimeScale
 	r.network.Rendezvous.Machines, r.network.Rendezvous.Self = stage.Machines, stage.Self
 	r.cast()
-	r.network.InGroups = len(r.ports) > manyHosts
+	r.network.InGroups, r.network.Measured = len(r.ports) > manyHosts, r.Table
 	leave, err := r.network.Rendezvous.Open(ctx)
 	if err != nil {
 		return Played{}, err
@@ -106,6 +106,10 @@ func (r *run) await(ctx context.Context, at time.Duration) error {
 }
 
 func (r *run) play(ctx context.Context) (err error) {
+	if r.Table {
+		r.say("timing the machines' disks and cores")
+		r.measureFloor()
+	}
 	r.say("starting the network")
 	if !r.Loopback {
 		stop, err := r.lines.Start(ctx)
@@ -163,6 +167,12 @@ func (r *run) transfer(ctx context.Context) error {
 			r.noteInReach(cut)
 		}
 	})
+	for _, n := range r.network.Local() {
+		if r.Table {
+			at := r.ports[slices.IndexFunc(r.ports, func(p *lines.Port) bool { return p.Host == n.Host })]
+			background.Go(func() { r.watchNode(aside, at, n) })
+		}
+	}
 	work.Go(func() { r.replace(ctx) })
 	if r.InStages {
 		r.travelInStages(ctx)
@@ -241,6 +251,8 @@ func (r *run) gather(ctx context.Context) (all Played, _ error) {
 		all.Trouble = append(all.Trouble, fmt.Sprintf("machine %d, with %s, was lost: %s", machine, r.hostsOn(machine), why))
 	}
 	slices.Sort(all.Trouble)
-	all.judge(r)
+	if all.judge(r); r.Table {
+		all.completeSpent(r)
+	}
 	return all, all.keep(r.Logs)
 }

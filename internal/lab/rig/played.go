@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/lab/rig/checker"
 	"baton/internal/lab/rig/history"
+	"baton/internal/lab/rig/spent"
 	"baton/internal/lab/workload"
 )
 
@@ -73,6 +74,7 @@ type bulk struct {
 	Events  []history.Event
 	LogEnds []string
 	InReach []Copy // during a cut
+	Spent   spent.Run
 }
 
 // A part is what one machine posts.
@@ -96,6 +98,7 @@ func (p *Played) add(other Played) {
 	p.Trips, p.Plain, p.Trouble = append(p.Trips, other.Trips...), append(p.Plain, other.Plain...), append(p.Trouble, other.Trouble...)
 	p.Machines, p.Events, p.LogEnds = append(p.Machines, other.Machines...), append(p.Events, other.Events...), append(p.LogEnds, other.LogEnds...)
 	p.InReach = append(p.InReach, other.InReach...)
+	p.Spent.Add(other.Spent)
 	p.Relays.add(other.Relays)
 	p.Records.add(other.Records)
 	p.Idle = cmp.Or(p.Idle, other.Idle)
@@ -112,7 +115,7 @@ func (p *Played) add(other Played) {
 func (p *Played) judge(r *run) {
 	slices.SortFunc(p.Trips, func(a, b Trip) int { return cmp.Or(a.Delivery-b.Delivery, a.Recipient-b.Recipient) })
 	if cut, ok := r.cut(); ok {
-		p.markStranded(cut)
+		p.markStranded(cut, len(r.Relays))
 	}
 	p.Verdict = checker.Check(p.Events, Skew*time.Duration(min(len(r.Machines)/2, 1)))
 	p.Verdict.Violations = slices.DeleteFunc(p.Verdict.Violations, func(v checker.Violation) bool { return r.SendOnly && v.Rule == checker.Lost })
@@ -133,6 +136,9 @@ func (p *Played) keep(dir string) error {
 	result, err := json.Marshal(p)
 	if len(p.LogEnds) > 0 {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, "others.log"), []byte(strings.Join(p.LogEnds, "")), 0o644))
+	}
+	if len(p.Spent.Processes) > 0 {
+		err = errors.Join(err, p.Spent.Save(filepath.Join(dir, spentFile)))
 	}
 	return errors.Join(err, all.Close(), os.WriteFile(filepath.Join(dir, "played.json"), result, 0o644))
 }
@@ -185,6 +191,9 @@ func (p *Played) Text(worst int) string {
 	fmt.Fprintf(&text, "Memory: %d MB in a client, %d in a relay, %d in a record node. ", clientBytes/1e6, p.Relays.PeakBytes/1e6, p.Records.PeakBytes/1e6)
 	p.writeMachines(&text, worst)
 	fmt.Fprintf(&text, "The checker finds %d violations in %d commands.", len(p.Verdict.Violations), p.Verdict.Counts["commands"])
+	if table := p.Spent.Table(worst); table != "" {
+		text.WriteString("\n" + table)
+	}
 	return text.String()
 }
 

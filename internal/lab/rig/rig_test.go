@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"baton/internal/lab/rig/checker"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
+	"baton/internal/lab/rig/spent"
 	"baton/internal/lab/workload"
 )
 
@@ -90,6 +92,7 @@ func TestARunOnAMachinesOwnNetworkDestroysAndReplaces(t *testing.T) {
 		Deliveries: []workload.Delivery{{Bytes: 3e6, Sender: workload.Trip{Line: line}, Recipients: []workload.Trip{{Line: line}}}},
 		Faults:     []workload.Fault{{Kind: workload.CutOff, For: workload.ForGood}, {Kind: workload.RecordDies, Node: 2, For: time.Second}},
 	})
+	plan.Table = true
 	stage := stageOf(t)
 	stage.Machines, stage.OwnNetwork, stage.Logs = []string{"192.0.2.1:9100"}, true, t.TempDir()
 	played := ct.Must(Play(t.Context(), stage, plan))(t)
@@ -102,6 +105,12 @@ func TestARunOnAMachinesOwnNetworkDestroysAndReplaces(t *testing.T) {
 		if least := float64(trip.Bytes) / line.PayloadRate(); trip.Wait.Seconds() < least || trip.Wire < trip.Bytes {
 			t.Errorf("%+v has not passed its link, which needs %.1f s", trip, least)
 		}
+	}
+	measured := ct.Must(spent.Load(stage.Logs + "/" + spentFile))(t)
+	ct.Check(t, ct.Want("the processes in the table", len(measured.Processes), workload.RecordNodes+len(plan.Relays)+len(played.Trips)))
+	ct.Check(t, ct.Want("the machines' floors", len(measured.Floors), 1))
+	if text := played.Text(1); !strings.Contains(text, "| recipients | **all** | 1 |") {
+		t.Errorf("the table lacks the recipient:\n%s", text)
 	}
 	ct.Check(t, hosted.Script(t.Context(), `test -z "$(nft list tables)$(ip link show type veth)"`))
 }

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
 	"baton/internal/lab/rig/lines"
+	"baton/internal/lab/rig/spent"
 	"baton/internal/lab/workload"
 )
 
@@ -114,6 +116,9 @@ func (r *run) pack(ctx context.Context, sender *traveller) (err error) {
 			From: sender.user.ID, To: sender.to, Absent: sender.absent, Copies: r.Copies, Keep: r.Keep,
 		}})
 	}
+	if err == nil && r.Table {
+		return spent.Uncache(sender.source)
+	}
 	return err
 }
 
@@ -185,7 +190,7 @@ func (r *run) send(ctx context.Context, t *traveller, settle func()) {
 }
 
 func (r *run) receive(ctx context.Context, t *traveller, delivery string, settle func()) {
-	out := filepath.Join(r.Dir, "downloads", t.port.Name)
+	out := filepath.Join(cmp.Or(r.Downloads, filepath.Join(r.Dir, "downloads")), t.port.Name)
 	r.time(ctx, t, t.call(history.Receive, delivery, delivery, "--out", out), func(done *history.Command) {
 		settle()
 		done.Tree = client.Tree(filepath.Join(out, filepath.Base(t.source)))
@@ -212,6 +217,10 @@ func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*
 		trip.Neighbour = endNeighbour()
 		trip.Direct = t.port.FromHomes()
 		then(done)
+	}
+	if r.Table {
+		noteUser := r.watchUser(t, &c)
+		defer func() { noteUser(trip) }()
 	}
 	command, result := r.clients.Once(ctx, c)
 	done, err := cluster.Last[cluster.Transfer](result)

@@ -39,6 +39,11 @@ func (t *Transfer) sparedShare() float64 {
 	return float64(t.spared()) / float64(t.Of.Geometry.ContentBytes)
 }
 
+// withParity returns how many times its package t's lots are, without padding.
+func (t *Transfer) withParity() float64 {
+	return float64(t.Of.Geometry.Width()) / float64(t.Of.Geometry.Data)
+}
+
 // beyond returns the bytes that t has moved beyond its package and the parity that was left
 // to it, as a share of the package. So what relays build hides no waste.
 func (t *Transfer) beyond() float64 {
@@ -46,7 +51,7 @@ func (t *Transfer) beyond() float64 {
 	if !t.Sends() {
 		return o.Beyond()
 	}
-	return o.Beyond() - (parity - 1) + t.sparedShare()
+	return o.Beyond() - (t.withParity() - 1) + t.sparedShare()
 }
 
 // aSlowSend is one delivery that needs two minutes on a line of 10 Mbit/s.

@@ -47,4 +47,21 @@ var routerScenarios = []Scenario{
 	behindRouter("resend-small-router", "behind such a router a sender is killed at 60%, and run again", true, func(t *Transfer) {
 		t.at(0.6, t.Restart)
 	}),
+	{
+		Name: "receive-fast-small-router", About: "behind such a router a fast recipient soon has all that its open connections can give", limit: 10 * time.Minute,
+		work: func(seed uint64) workload.Workload {
+			fast := workload.Line{Mbit: 1000}
+			return plain(seed, 80, 3, single(34_000_000, fast, fast))
+		},
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			line := net.Transfers[1].Line()
+			line.MaxConns = 32
+			net.Transfers[1].SetLine(line)
+		},
+		goals: func(net *Network) error {
+			stretch := net.Transfers[1].Outcome().Stretch()
+			return slow(stretch <= 1, "it has a stretch of %.1f, not 1", stretch)
+		},
+	},
 }

@@ -43,7 +43,7 @@ func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 	}
 }
 
-var tested = slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios, diskScenarios)
+var tested = slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios, diskScenarios, []Scenario{manyHolders(), manyLossyHolders()})
 
 // speedSeeds is how many seeds it takes to say that a goal of speed is missed.
 const speedSeeds = 7

@@ -32,7 +32,7 @@ type Window struct {
 // of pieces that are not yet whole and those in its sockets, which vary by a hundredth of a minute's bytes.
 func (t *Transfer) arrived() float64 {
 	if t.Sends() {
-		return float64(t.Kept) / parity
+		return float64(t.Kept) / t.withParity()
 	}
 	m, running := t.inner.(*download.Machine)
 	if !running {

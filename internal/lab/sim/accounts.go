@@ -39,10 +39,15 @@ func (w *world) reserve(f *fill) bool {
 	case r.offers() < f.stripe.lotBytes:
 		return false
 	case f.ordered:
+		if reader := f.reader(); reader != nil {
+			f.repairTask.With = &reader.repairTask
+		}
 		if !r.orders.Take(&f.repairTask, r.Free, w.clock()) {
 			return false
 		}
-		r.queue = append(r.queue, f)
+		if r.queue = append(r.queue, f); f.joint != nil {
+			*f.joint = append(*f.joint, f)
+		}
 		w.startRepairs(r)
 	default:
 		if r.spaceTurn != w.turn {
@@ -118,6 +123,9 @@ func (w *world) unreserve(f *fill) {
 		r.Free += f.stripe.lotBytes
 	}
 	isThis := func(other *fill) bool { return other == f }
+	if f.joint != nil {
+		*f.joint = slices.DeleteFunc(*f.joint, isThis)
+	}
 	if r.reserved, r.queue = slices.DeleteFunc(r.reserved, isThis), slices.DeleteFunc(r.queue, isThis); f.ordered {
 		r.orders.End(&f.repairTask, share.Outcome{Stored: stored, Read: f.moved}, w.clock())
 		w.startRepairs(r)

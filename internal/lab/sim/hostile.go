@@ -30,6 +30,8 @@ const (
 	Stall    Tactic = "stall"
 	Blink    Tactic = "blink"
 	Withhold Tactic = "withhold"
+	Roam     Tactic = "roam"
+	Lurk     Tactic = "lurk"
 
 	SayFull Tactic = "say-full"
 	Pester  Tactic = "pester"
@@ -52,6 +54,8 @@ var Tactics = map[Tactic]string{
 	Stall:    "they take orders and do nothing; as keepers they name each other as menders, and claim every lot that is due",
 	Blink:    "they all fall silent to keepers for five minutes in ten, and stay on the roster",
 	Withhold: "they pass audits, and serve no mender or recipient",
+	Roam:     "each of them is in a region of its own, which repair prefers",
+	Lurk:     "they declare their true disks full, so that others' copies make way beside theirs",
 	SayFull:  "they declare a huge disk that is full",
 	Pester:   "they keep every relay full of urgent orders that come to nothing",
 	Trickle:  "they have every relay slowly copy lots from them, at about 7 Gbit/s each",
@@ -92,6 +96,9 @@ func (h Hostility) declare(index relayIndex, r *relay) roster.Relay {
 		withheld := (r.Free - r.offers()) / (r.Capacity/steps + 1) * (r.Capacity/steps + 1)
 		entry.Capacity, entry.Free = r.Capacity-withheld, r.offers()
 		return entry
+	}
+	if h.tries(Lurk) {
+		entry.Free = 0
 	}
 	if boast, full := h.tries(Boast), h.tries(SayFull); boast || full {
 		entry.Capacity, entry.Free, entry.Uplink = boastedDisk, boastedDisk, boastedBandwidth

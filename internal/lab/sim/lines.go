@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/share"
+	"baton/internal/core/wire"
 )
 
 // A line is a relay's uplink or its downlink.
@@ -59,6 +60,8 @@ type fill struct {
 	nSources int // 0 in a rebuild
 	// A rebuild moves a stripe's worth of bytes for the lot that it stores.
 	rebuild     bool
+	joint       *[]*fill         // the rebuilds of its stripe that came in its order, if it is a rebuild
+	order       wire.RepairOrder // if it is ordered
 	moved, need int64
 	began       time.Duration
 	repairTask  share.Repair // if it is ordered
@@ -190,6 +193,9 @@ func (w *world) advance(f *fill, target *relay, spare margin) {
 	if f.rebuild && spare.down == 0 {
 		f.copyIfPossible()
 	}
+	if f.sharesReading() {
+		return
+	}
 	limit := f.need
 	if !f.ordered {
 		limit = f.stripe.seeded
@@ -202,11 +208,14 @@ func (w *world) advance(f *fill, target *relay, spare margin) {
 	if !sourced && f.rebuild {
 		f.abandoned = true
 	} else if !sourced {
-		if f.findSources(); f.nSources == 0 {
+		if f.findSources(); f.nSources == 0 && f.goesBack() {
+			f.abandoned = true
+		} else if f.nSources == 0 {
 			f.turnToRebuild()
 		}
 	}
 	f.moved, target.down.left = f.moved+got, target.down.left-got
+	f.passRowsOn()
 	if f.ordered {
 		w.totals.noteRepair(f, got)
 		target.orders.Pulled(got, w.clock())

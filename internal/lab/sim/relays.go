@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -13,7 +14,6 @@ import (
 )
 
 const (
-	regions          = 6
 	largestVolunteer = "largest"
 	// Beside the largest volunteer, this share of the relays comes in tens.
 	inTens = 0.2
@@ -61,6 +61,7 @@ type fleet struct {
 	untilLeave float64       // the churn, in relays, before the next one leaves
 	owed       float64       // relays that join to make up for an outage
 	left       int
+	shrunk     int // of those that left, the ones for which none joined
 }
 
 func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
@@ -75,17 +76,20 @@ func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
 func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
 	r := relay{accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
-		Volunteer: f.drawVolunteer(index), Region: fmt.Sprint(f.rng.IntN(regions)),
+		Volunteer: f.drawVolunteer(index), Region: f.drawRegion(),
 		Capacity: class.Disk, Free: class.Disk, Uplink: class.Bandwidth,
 	}}
 	if r.colludes = int(index) < f.scenario.Colluders; r.colludes {
 		r.Volunteer = fmt.Sprint("colluder-", index)
+		if f.scenario.tries(Roam) {
+			r.Region = r.Volunteer
+		}
 	}
 	r.RankKey, r.Boot = roster.NameRankKey(fmt.Sprint(f.scenario.Seed, r.Volunteer)), roster.Boot{1}
 	fillRandom(r.ID[:], f.rng)
 	fillRandom(r.Serial[:], f.rng)
 	binary.BigEndian.PutUint32(r.ID[len(r.ID)-4:], uint32(index))
-	r.up = line{perTick: int64(float64(class.Bandwidth) * f.scenario.Tick.Seconds())}
+	r.up = line{perTick: int64(float64(class.Bandwidth) / cmp.Or(f.scenario.Overstated, 1) * f.scenario.Tick.Seconds())}
 	r.down = r.up
 	if share := f.scenario.Limited; share > 0 && !r.colludes && f.rng.Float64() < share {
 		f.limit(&r)
@@ -125,6 +129,7 @@ func (f *fleet) drawClass() RelayClass {
 			drawn = c
 		}
 	}
+	drawn.Disk = cmp.Or(f.scenario.Disk, drawn.Disk)
 	return drawn
 }
 
@@ -146,13 +151,17 @@ func (f *fleet) churn(now, tick time.Duration) {
 	if f.scenario.Shape > 0 {
 		f.endStays(now)
 	}
-	present := f.scenario.Relays - len(f.away)
+	present := f.scenario.Relays - len(f.away) - f.shrunk
 	expected := f.scenario.churnAt(now) * tick.Hours() * float64(present)
 	for f.untilLeave -= expected; f.untilLeave <= 0 && f.scenario.Shape == 0; f.untilLeave += f.rng.ExpFloat64() {
 		if len(f.live) > f.staying {
 			f.kill(f.anyLeaver(), now)
 		}
-		f.join()
+		if now >= 0 && float64(f.shrunk+1) <= f.scenario.Shrink*float64(f.scenario.Relays) {
+			f.shrunk, present = f.shrunk+1, present-1
+		} else {
+			f.join()
+		}
 	}
 	if len(f.live) < present {
 		for f.owed += expected; f.owed >= 1 && len(f.live) < present; f.owed-- {
@@ -220,10 +229,13 @@ func (f *fleet) strike(o Outage, now time.Duration) int {
 	for range min(int(o.Share*float64(before)+0.5), before-f.staying) {
 		take(f.anyLeaver())
 	}
-	for place := len(f.live) - 1; place >= 0 && o.Share == 0; place-- {
-		if f.all[f.live[place]].Volunteer == largestVolunteer {
+	for place := len(f.live) - 1; place >= f.staying && o.Share == 0; place-- {
+		if o.takesAllLike(&f.all[f.live[place]]) {
 			take(place)
 		}
+	}
+	if o.Unreplaced && o.For == 0 {
+		f.shrunk += before - len(f.live)
 	}
 	return before - len(f.live)
 }

@@ -40,6 +40,15 @@ func Absence(relays int, share float64) Scenario {
 	return s
 }
 
+// Shock returns the peak load, of whose relays a share vanish for good after six hours. By then, repair has its usual
+// backlog. The churn goes on for a further day.
+func Shock(relays int, share float64) Scenario {
+	s := Peak(relays)
+	s.Tick, s.Duration = 2*time.Minute, 30*time.Hour
+	s.Outages = []Outage{{At: 6 * time.Hour, Share: share}}
+	return s
+}
+
 // RunAll plays the scenarios side by side, and returns their reports in order.
 func RunAll(ctx context.Context, scenarios []Scenario, done func(*Report)) ([]*Report, error) {
 	reports, finished := make([]*Report, len(scenarios)), make(chan *Report, len(scenarios))

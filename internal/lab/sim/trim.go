@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,8 +25,8 @@ func (w *world) trim() {
 	}
 	w.trimming = w.trimming[:0]
 	cramped := map[string]bool{}
-	for region := range regions {
-		if name := fmt.Sprint(region); placement.SpaceIsWanted(w.roster, name) {
+	for _, name := range w.regions() {
+		if placement.SpaceIsWanted(w.roster, name) {
 			cramped[name] = true
 		}
 	}
@@ -56,14 +55,15 @@ func (d *job) findSurplus() {
 	for i := 0; i < len(d.stripes) && d.held; i++ {
 		s := &d.stripes[i]
 		for _, c := range s.copies {
-			if int(s.lots[c.column].live)+int(s.lots[c.column].hostile) > d.copies() && d.w.all[c.relay].isFull() && d.isSurplus(s, c) {
+			if int(s.lots[c.column].live)+int(s.lots[c.column].hostile) > d.copies() && d.w.all[c.relay].isFull() && d.judgeCopy(s, c, d.counter().Surplus) {
 				d.surplus = append(d.surplus, surplus{s, c})
 			}
 		}
 	}
 }
 
-func (d *job) isSurplus(s *stripe, own lotCopy) bool {
+// judgeCopy reports whether a rule lets own go.
+func (d *job) judgeCopy(s *stripe, own lotCopy, rule placement.Rule) bool {
 	lot := d.g.Lot(s.index, int(own.column))
 	witness := func(c lotCopy) placement.Witness {
 		return placement.Witness{Relay: &d.w.all[c.relay].Relay, Placed: d.holdings[c.relay].placed.Has(lot)}
@@ -74,7 +74,7 @@ func (d *job) isSurplus(s *stripe, own lotCopy) bool {
 			others = append(others, witness(c))
 		}
 	}
-	if d.counter().Surplus(lot, witness(own), others) == nil { // before the dearer count of shares
+	if rule(lot, witness(own), others) == nil { // before the dearer count of shares
 		return false
 	}
 	for _, c := range s.copies {
@@ -82,7 +82,7 @@ func (d *job) isSurplus(s *stripe, own lotCopy) bool {
 			others[i].StripeLots += one(others[i].Relay.RankKey == r.RankKey)
 		}
 	}
-	return d.counter().Surplus(lot, witness(own), others) != nil
+	return rule(lot, witness(own), others) != nil
 }
 
 func (d *job) withdraw(c surplus) {

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/remote/lookup"
 )
@@ -61,7 +64,12 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 			a.postpone(it)
 			continue
 		}
-		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.Attended(it.holding.id)}
+		if it.withGrant && a.learnFormat(it.holding, grant) {
+			continue
+		}
+		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.isAttended(it.holding)}
+		own, _ := signed.Decode[custody.Record](record) // the relay has just made it
+		it.herald = a.isHerald(it.holding.id, own.Lots)
 		for _, p := range a.Placements(it.holding.id) {
 			announcement.Placements, size = append(announcement.Placements, p), size+p.Lots.Len()
 		}
@@ -73,10 +81,31 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 	return request, items
 }
 
+// learnFormat notes the format of h's delivery, and reports whether that may give it other keepers.
+func (a *Announcer) learnFormat(h *holding, grant statement.Grant) bool {
+	offer, _ := signed.Decode[statement.Offer](grant.Offer) // the relay has opened it before
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := a.roster.Taking(h.format)
+	if h.format = offer.Format; a.roster.Taking(h.format) == before {
+		return false
+	}
+	a.rank(h)
+	return true
+}
+
+// isAttended reports whether the sender is placing lots, or may still be about to give its roll call to the keepers.
+func (a *Announcer) isAttended(h *holding) bool {
+	a.mu.Lock()
+	attested := time.Since(h.attestedAt) < a.leastDoubt()
+	a.mu.Unlock()
+	return attested || a.Attended(h.id)
+}
+
 func (a *Announcer) forgetUnchanged(it item) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if h := it.holding; a.held[h.id] == h && h.version == it.version && h.changedAt.IsZero() {
+	if h := it.holding; a.held[h.id] == h && h.version == it.version && h.changedAt.IsZero() && h.gainDue.IsZero() {
 		delete(a.held, h.id)
 	}
 }
@@ -124,7 +153,7 @@ func (a *Announcer) finish(b batch, reply wire.AnnounceReply, err error, now tim
 			k.epoch++
 			b.epoch = k.epoch
 		}
-		k.answered = reply.Boot
+		k.answered, k.answeredAt = reply.Boot, now
 		for i, it := range b.items {
 			a.note(it, b.epoch, reply.Results[i], now)
 		}
@@ -132,17 +161,31 @@ func (a *Announcer) finish(b batch, reply wire.AnnounceReply, err error, now tim
 }
 
 func (a *Announcer) note(it item, epoch int, result wire.AnnounceResult, now time.Time) {
-	t, refresh := it.telling, max(a.Network.Timers.Announce, leastRefresh)
+	t := it.telling
 	switch {
 	case result.Refusal == nil:
-		t.version, t.epoch = it.version, epoch
-		t.silence = jitter(max(missedProbes*min(result.Watch, refresh), missedProbes*a.Network.Timers.Probe, leastSilence))
-		t.refresh, t.doubtAt = now.Add(jitter(refresh)), now.Add(t.silence)
+		it.holding.herald = it.herald
+		a.inform(t, it.version, epoch, result.Watch, now)
 	case result.Refusal.Code == wire.Unknown && !it.withGrant:
 		t.version, t.notUntil = 0, now.Add(a.debounce/2)
 	default:
 		t.version, t.notUntil = 0, now.Add(a.retryPause())
 	}
+}
+
+// inform notes that a keeper has a version of the record, and will probe once in every watch.
+func (a *Announcer) inform(t *telling, version uint64, epoch int, watch time.Duration, now time.Time) {
+	t.version, t.epoch, t.leftUntil = version, epoch, time.Time{}
+	t.silence = jitter(max(missedProbes*min(watch, a.refresh()), a.leastDoubt()))
+	t.refresh, t.heardAt = now.Add(jitter(a.refresh())), now
+}
+
+// refresh returns the longest time for which a keeper goes without the record.
+func (a *Announcer) refresh() time.Duration { return max(a.Network.Timers.Announce, leastRefresh) }
+
+// leastDoubt returns the shortest silence that puts a keeper in doubt.
+func (a *Announcer) leastDoubt() time.Duration {
+	return max(missedProbes*a.Network.Timers.Probe, leastSilence)
 }
 
 // jitter returns d, or up to a quarter less.

@@ -29,6 +29,8 @@ type Report struct {
 	Evidence custody.Evidence
 	Roster   *roster.Roster
 	Lent     *Report // the part of a patch's report that is about the lots which it borrows
+	// Postponed says that nothing was learned; see [Config.Patient].
+	Postponed bool
 
 	seemsLost bool // by the copies that were shown
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"net"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
@@ -23,4 +24,13 @@ func Unanswered(err error) bool {
 // a later epoch.
 func CutOff(err error) error {
 	return fault.WithHint(err, cmp.Or(fault.Hint(err), fault.LaterHint)+"; or "+MovedHint)
+}
+
+// Slow reports whether a call failed only because the node was busy, or took the connection and did not answer in time.
+func Slow(err error) bool {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return false
+	}
+	late, ok := errors.AsType[net.Error](err)
+	return ok && late.Timeout() || wire.Busy.Has(err) || errors.Is(err, transport.ErrBusy)
 }

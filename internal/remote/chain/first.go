@@ -76,7 +76,7 @@ func Fetch(ctx context.Context, where network.Locator, since epoch.Number) (*net
 	defer client.Close()
 	tracker.Phase("finding the network", 0)
 	return progress.Await(ctx, tracker, func() (*network.Network, error) {
-		return FirstOf(ctx, where.Peers(), func(ctx context.Context, peer network.Peer, _ func(...network.Peer)) (*network.Network, error) {
+		return FirstOf(ctx, transport.Locatable(where), func(ctx context.Context, peer network.Peer, _ func(...network.Peer)) (*network.Network, error) {
 			net, err := fetchFrom(ctx, client, peer, where.File, since)
 			if err == nil {
 				tracker.Unblock(where.Addrs...)

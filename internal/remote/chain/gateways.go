@@ -7,16 +7,21 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/digest"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
 )
 
 func serveGateways(net *network.Network, news wire.GatewayNews) (wire.GatewayNews, error) {
-	if err := net.TakePresentGateways(news.List); err != nil && !errors.Is(err, network.ErrFormerRoot) {
-		return wire.GatewayNews{}, err
-	}
-	return wire.GatewayNews{List: net.SignedGateways()}, nil
+	err := news.Give(func(list *signed.Message) error {
+		if err := net.TakePresentGateways(list); !errors.Is(err, network.ErrFormerRoot) {
+			return err
+		}
+		return nil
+	})
+	return wire.GatewaysOf(net), err
 }
 
 // askAll is like [Ask], but also adopts the gateways that peer knows. An earlier version of baton knows none.
@@ -30,11 +35,12 @@ func askAll(ctx context.Context, client *transport.Client, net *network.Network,
 	} else if err != nil {
 		return err
 	}
-	return transport.Blame(peer, net.TakeGateways(news.List))
+	return transport.Blame(peer, news.Give(net.TakeGateways))
 }
 
-// LearnGateways adopts the latest list by the present root key that a quorum of the record nodes shows.
-func LearnGateways(ctx context.Context, client *transport.Client, net *network.Network) {
+// LearnGateways adopts the latest list by the present root key that a quorum of the record nodes shows. Its error,
+// of class [fault.Later], says that fewer have answered.
+func LearnGateways(ctx context.Context, client *transport.Client, net *network.Network) error {
 	present, answered := net.Newest(), 0
 	for news, err := range wait.Each(present.Records, func(node network.Peer) (wire.GatewayNews, error) {
 		return transport.Do(ctx, client, node, wire.Gateways, wire.GatewayNews{})
@@ -42,42 +48,51 @@ func LearnGateways(ctx context.Context, client *transport.Client, net *network.N
 		if err != nil {
 			continue
 		}
-		_ = net.TakePresentGateways(news.List) // one node may lie
+		_ = news.Give(net.TakePresentGateways) // one node may lie
 		if answered++; answered == present.Quorum() {
-			return
+			return nil
 		}
 	}
+	return fault.Later.Errorf("only %d of the %d record nodes have shown the network's gateways", answered, len(present.Records))
 }
 
 // A Swap is the outcome of [SwapGateways].
 type Swap struct {
 	Answered int // the record nodes that answered
-	Agreed   int // those that have the list which they were given
+	Agreed   int // those that have the lists which they were given
 }
 
 // SwapGateways gives net's list of gateways to every record node, and adopts a later list if a node has one. A
 // replaced root key may be stolen, so its list is adopted only from more nodes than may lie.
 func SwapGateways(ctx context.Context, client *transport.Client, net *network.Network) (swap Swap) {
-	own, shown := wire.GatewayNews{List: net.SignedGateways()}, map[digest.Hash]int{}
+	own, shown := wire.GatewaysOf(net), map[digest.Hash]int{}
 	for news, err := range wait.Each(net.Newest().Records, func(node network.Peer) (wire.GatewayNews, error) {
 		return transport.Do(ctx, client, node, wire.Gateways, own)
 	}) {
-		if err == nil {
-			swap.Answered++
-		}
-		if err != nil || news.List == nil {
+		if err != nil {
 			continue
 		}
-		if own.List != nil && news.List.Hash() == own.List.Hash() {
+		if swap.Answered++; isShown(own.List, news.List) && isShown(own.Web, news.Web) {
 			swap.Agreed++
 		}
-		take := net.TakePresentGateways
-		if shown[news.List.Hash()]++; shown[news.List.Hash()] > net.Newest().Faulty {
-			take = net.TakeGateways
+		if news.List != nil && isShown(news.List, news.Web) { // or one node would count twice
+			news.Web = nil
 		}
-		_ = take(news.List) // one node may lie
+		_ = news.Give(func(list *signed.Message) error { // one node may lie
+			if list == nil {
+				return nil
+			} else if shown[list.Hash()]++; shown[list.Hash()] > net.Newest().Faulty {
+				return net.TakeGateways(list)
+			}
+			return net.TakePresentGateways(list)
+		})
 	}
 	return swap
+}
+
+// isShown reports whether a node has shown own, or there is none to show.
+func isShown(own, shown *signed.Message) bool {
+	return own == nil || shown != nil && shown.Hash() == own.Hash()
 }
 
 // TellGateways gives net's list to the gateways on it. A recipient behind a proxy can learn a new gateway's key only
@@ -87,7 +102,7 @@ func TellGateways(ctx context.Context, client *transport.Client, net *network.Ne
 	defer group.Wait()
 	for _, gateway := range net.Gateways() {
 		group.Go(func() { // a gateway that misses the list gets it with the roster
-			_, _ = transport.Do(ctx, client, gateway.Peer(), wire.Gateways, wire.GatewayNews{List: net.SignedGateways()})
+			_, _ = transport.Do(ctx, client, gateway.Peer(), wire.Gateways, wire.GatewaysOf(net))
 		})
 	}
 }

@@ -52,9 +52,9 @@ func (f *Follower) reportLoop(ctx context.Context) {
 func (f *Follower) tell(now Report, first bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	told, capacity, resting := f.told, f.config.Node.Relay.Capacity-now.Withheld, now.Free == f.lastFree
-	f.lastFree = now.Free
-	if !first && !roster.SpaceMoved(told.Free, now.Free, capacity, len(f.Roster().Relays()), resting) {
+	told, last := f.told, f.lastRead
+	f.lastRead = now
+	if !first && !spaceMoved(told, last, now, f.config.Node.Relay.Capacity, len(f.Roster().Relays())) {
 		now.Free, now.Withheld = told.Free, told.Withheld
 	}
 	if !first && now.Free == told.Free && now.Draining == told.Draining &&
@@ -63,6 +63,16 @@ func (f *Follower) tell(now Report, first bool) bool {
 	}
 	f.told = now
 	return true
+}
+
+// unused returns the part of the relay's capacity that holds no lots.
+func (r Report) unused() int64 { return r.Free + r.Withheld }
+
+// spaceMoved reports whether the free space is worth a report. last is the reading before now. Only the relay's own
+// lots earn the fine steps of [roster.SpaceMoved], since other programs may change its disk all day.
+func spaceMoved(told, last, now Report, capacity int64, relays int) bool {
+	resting := now.unused() == last.unused() && now.unused() != told.unused()
+	return roster.SpaceMoved(told.Free, now.Free, capacity-now.Withheld, relays, resting) || told.Withheld > 0 && now.Withheld == 0
 }
 
 // backlogMoved reports whether a backlog has changed enough to report. Any change in a count of deliveries is enough.
@@ -101,7 +111,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *connection) {
 func (f *Follower) checkIn(ctx context.Context, l *connection) error {
 	call, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
-	reach, err := chain.Do(call, l.client, l.net, l.peer, wire.CheckIn, f.checkInRequest())
+	reach, err := chain.Do(call, l.spare(), l.net, l.peer, wire.CheckIn, f.checkInRequest())
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -28,8 +28,11 @@ func Holder(save func(*network.Network) error, relays func() *roster.Roster) net
 func (f *Follower) connect() {
 	f.connections = nil
 	for _, s := range f.views.sources {
-		client := transport.NewClient(f.config.Node.Key, f.config.Client.Line())
-		f.connections = append(f.connections, &connection{nodeView: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
+		l := &connection{nodeView: s, net: f.views.net, due: wait.NewSignal(), checkInErr: errNotYet}
+		for i := range l.clients {
+			l.clients[i] = transport.NewClient(f.config.Node.Key, f.config.Client.Line())
+		}
+		f.connections = append(f.connections, l)
 	}
 }
 

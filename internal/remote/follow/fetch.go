@@ -35,6 +35,7 @@ type Survey struct {
 	Nodes       []Answer          // in the order of the network's file
 	Backlog     wire.Backlog      // the median of the answers
 	Unknown     int               // likewise, of the deliveries that may be lost, since holders are silent
+	Promised    int64             // likewise, of the bytes that handed-off deliveries take on relays
 	Checked     *custody.Overview // likewise; nil if too few nodes say what their verdicts rest on
 	ClockOffset time.Duration     // of this machine from most record nodes; see [ClockWarning]
 	Time        Reading           // of most record nodes
@@ -184,7 +185,7 @@ func (v *views) turnedAway(survey Survey) error {
 
 func (v *views) conclude(survey Survey) (Survey, error) {
 	v.merge()
-	survey.Roster, survey.Time = v.merged, v.clock()
+	survey.Roster, survey.Promised, survey.Time = v.merged, v.promised, v.clock()
 	survey.ClockOffset = survey.Time.offset()
 	if !v.enough() {
 		if err := v.turnedAway(survey); err != nil {

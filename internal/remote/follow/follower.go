@@ -59,6 +59,7 @@ type Notice struct {
 type Follower struct {
 	config      Config
 	connections []*connection
+	following   atomic.Pointer[[]*connection] // those, while their loops run
 	ways
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
@@ -75,7 +76,7 @@ type Follower struct {
 	left      map[identity.ID]time.Time
 	told      Report // what check-ins carry
 	drained   bool
-	lastFree  int64                    // as last read
+	lastRead  Report
 	located   [network.Families]string // the relay's own addresses, as last found
 	joinErr   error
 	clockOff  bool
@@ -106,10 +107,11 @@ func CacheOf(node *nodedir.Node) string { return filepath.Join(node.StoreDir, Ca
 // Saved returns the last roster that a relay saved. It may be empty.
 func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, CacheOf(node)) }
 
-// Mount answers dial-backs and echoes on mux, and those who seek the network's epochs.
+// Mount answers dial-backs and echoes on mux, and those who seek editions or the network's epochs.
 func (f *Follower) Mount(mux *http.ServeMux) {
 	chain.Serve(mux, f.config.Node.Network)
 	transport.ServeEcho(mux)
+	transport.Handle(mux, wire.News, f.serveNews)
 	transport.Handle(mux, wire.Twin, f.serveTwin)
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
 		return f.config.Boot, nil
@@ -140,7 +142,7 @@ func (f *Follower) Run(ctx context.Context) error {
 func (f *Follower) follow(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, l := range f.connections {
-		defer l.client.Close()
+		defer l.end()
 		group.Go(func() { f.watchLoop(ctx, l) })
 		group.Go(func() { f.checkInLoop(ctx, l) })
 	}
@@ -151,7 +153,9 @@ func (f *Follower) follow(ctx context.Context) {
 		group.Go(func() { f.locateLoop(ctx, family) })
 	}
 	f.relocate()
+	f.following.Store(new(f.connections))
 	group.Wait()
+	f.following.Store(nil)
 }
 
 // Roster returns the latest roster. While too few record nodes answer, that is

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/admission"
 	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -19,12 +20,13 @@ import (
 
 // A nodeView is the copy of one record node's view.
 type nodeView struct {
-	peer    network.Peer
-	view    roster.View
-	at      roster.Cursor
-	fresh   bool // the node answered its last call
-	settled bool
-	clock   Reading
+	peer     network.Peer
+	view     roster.View
+	at       roster.Cursor
+	fresh    bool // the node answered its last call
+	settled  bool
+	clock    Reading
+	promised int64 // see [wire.WatchReply]
 
 	// changed has the relays named in deltas since the last merge, or is nil if the whole view must be merged.
 	// counted is the node's status at that merge.
@@ -40,7 +42,8 @@ const mostChanged = 4096
 // take applies the reply to a request that named from. It reports whether a
 // merge could now come out differently.
 func (s *nodeView) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
-	changed = !s.fresh || s.settled != reply.Settled
+	changed = !s.fresh || s.settled != reply.Settled || s.promised != reply.Promised
+	s.promised = reply.Promised
 	s.fresh, s.settled, s.clock = true, reply.Settled, heardNow(time.Unix(reply.Time, 0))
 	overtaken := s.at != from && (s.at.Epoch != reply.At.Epoch || s.at.Version >= reply.At.Version)
 	if overtaken {
@@ -61,9 +64,10 @@ func (s *nodeView) take(from roster.Cursor, reply wire.WatchReply) (changed bool
 
 // views is the state of a follower or of one fetch. It is not safe for concurrent use.
 type views struct {
-	net     *network.Network
-	sources []*nodeView
-	merged  *roster.Roster
+	net      *network.Network
+	sources  []*nodeView
+	merged   *roster.Roster
+	promised int64 // the median, when enough nodes last answered
 }
 
 func (v *views) opinions() []roster.Opinion {
@@ -92,6 +96,16 @@ func (v *views) merge() {
 	} else {
 		v.merged = roster.Remerge(v.merged, v.opinions(), v.net.Faulty, changed)
 	}
+	var promises []int64
+	for _, s := range v.sources {
+		if s.fresh {
+			promises = append(promises, max(s.promised, 0))
+		}
+	}
+	if slices.Sort(promises); v.enough() {
+		v.promised = promises[len(promises)/2]
+	}
+	v.merged = admission.NoteShortage(v.merged, v.promised)
 }
 
 // clock returns the median of the record nodes' clocks.
@@ -131,7 +145,10 @@ type cache struct {
 	Network  identity.ID
 	Relays   []roster.Relay
 	Withheld roster.Withheld `cbor:",omitempty"`
+	Outdated roster.Outdated `cbor:",omitempty"`
 	Views    map[identity.ID]cachedView
+	// Whole says that the entries have all their fields. Releases up to f6dab36 dropped Outdated.
+	Whole bool `cbor:",omitempty"`
 }
 
 type cachedView struct {
@@ -147,6 +164,10 @@ func readCache(net *network.Network, file string) cache {
 		return cache{}
 	}
 	c.Withheld.Fill(c.Relays)
+	c.Outdated.Fill(c.Relays)
+	if !c.Whole { // a delta would never bring what is missing
+		c.Views = nil
+	}
 	return c
 }
 
@@ -170,7 +191,11 @@ func loadViews(net *network.Network, file string) *views {
 }
 
 func (v *views) encode() []byte {
-	c := cache{Format: cacheFormat, Network: v.net.ID, Relays: v.merged.Relays(), Withheld: roster.WithheldOf(v.merged.Relays()), Views: map[identity.ID]cachedView{}}
+	relays := v.merged.Relays()
+	c := cache{
+		Format: cacheFormat, Network: v.net.ID, Relays: relays, Withheld: roster.WithheldOf(relays), Outdated: roster.OutdatedOf(relays),
+		Views: map[identity.ID]cachedView{}, Whole: true,
+	}
 	for _, s := range v.sources {
 		if s.at != (roster.Cursor{}) {
 			c.Views[s.peer.ID] = cachedView{s.at, s.view.Since(v.merged)}

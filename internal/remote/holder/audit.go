@@ -81,12 +81,29 @@ func NewNonce() (nonce custody.Nonce) {
 // most [wire.MaxSpots] lots. An answer that is forged or replayed gives an
 // error of class [fault.Integrity].
 func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce, audit ...int) (Answer, error) {
-	g := a.Delivery.Geometry
+	return a.askIn(ctx, peer, nonce, audit, false)
+}
+
+// AskFull is like [Auditor.Ask], but audits no piece's last slice if that is short. It may have only a few bytes.
+func (a Auditor) AskFull(ctx context.Context, peer network.Peer, nonce custody.Nonce, audit ...int) (Answer, error) {
+	return a.askIn(ctx, peer, nonce, audit, true)
+}
+
+func (a Auditor) askIn(ctx context.Context, peer network.Peer, nonce custody.Nonce, audit []int, full bool) (Answer, error) {
 	request := wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: nonce}
 	for _, lot := range audit {
-		request.Spots = append(request.Spots, custody.RandomSpot(g, lot, mathrand.New(unguessable{})))
+		request.Spots = append(request.Spots, a.spotIn(lot, full))
 	}
 	return a.ask(ctx, peer, request)
+}
+
+func (a Auditor) spotIn(lot int, full bool) custody.Spot {
+	g, random := a.Delivery.Geometry, Unguessable()
+	spot := custody.RandomSpot(g, lot, random)
+	if full {
+		spot.Slice = random.IntN(max(g.SealedBytes()/merkle.SliceBytes, 1))
+	}
+	return spot
 }
 
 // AskAt is [Auditor.Ask] for one given spot.
@@ -96,7 +113,7 @@ func (a Auditor) AskAt(ctx context.Context, peer network.Peer, spot custody.Spot
 
 // AskThrough is [Auditor.Ask] for one lot by way of another relay, which can forge nothing. It is for relays.
 func (a Auditor) AskThrough(ctx context.Context, via, peer network.Peer, lot int) (Answer, error) {
-	spot := custody.RandomSpot(a.Delivery.Geometry, lot, mathrand.New(unguessable{}))
+	spot := custody.RandomSpot(a.Delivery.Geometry, lot, Unguessable())
 	request := wire.PassRequest{Holder: peer.ID, Delivery: a.Delivery.ID, Nonce: NewNonce(), Spot: spot}
 	reply, err := transport.Do(ctx, a.Client, via, wire.PassCustody, request)
 	if err != nil {
@@ -144,6 +161,9 @@ func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire
 	}
 	return answer, nil
 }
+
+// Unguessable returns a source of random numbers that relays can't predict.
+func Unguessable() *mathrand.Rand { return mathrand.New(unguessable{}) }
 
 // unguessable draws from the runtime's ChaCha8 generator, which the system seeds.
 type unguessable struct{}

@@ -37,14 +37,12 @@ func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) er
 	}
 	g, known := a.Delivery.Geometry, answer.proved
 	if known.data == nil {
-		known.Spot = custody.RandomSpot(g, answer.Lots.At(rand.N(answer.Lots.Len())), rand.New(unguessable{}))
+		known.Spot = custody.RandomSpot(g, answer.Lots.At(rand.N(answer.Lots.Len())), Unguessable())
 	}
 	want := frame.Range{Piece: frame.Piece{Lot: frame.Lot{Delivery: a.Delivery.ID, Index: known.Lot}, Row: known.Row}, Offset: known.Slice * merkle.SliceBytes}
 	want.Length = min(merkle.ChunkBytes, g.SealedBytes()-want.Offset)
-	got, err := a.fetch(ctx, peer, want)
-	for try := 0; try < busyTries && wire.Busy.Has(err) && wait.Sleep(ctx, busyPause) == nil; try++ {
-		got, err = a.fetch(ctx, peer, want)
-	}
+	// A busy relay holds repair back, but soon gives a turn to any other asker that has had none.
+	got, err := a.fetchPatiently(ctx, peer, frame.Want{Range: want, Priority: wire.Handoff})
 	if wire.Busy.Has(err) {
 		return fmt.Errorf("relay %s: %w", peer.ID.Short(), err)
 	} else if err == nil && known.data != nil && !bytes.HasPrefix(known.data, got) {
@@ -56,9 +54,17 @@ func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) er
 	return nil
 }
 
-func (a Auditor) fetch(ctx context.Context, peer network.Peer, want frame.Range) (got []byte, _ error) {
-	// A busy relay holds repair back, but soon gives a turn to any other asker that has had none.
-	answers, err := a.talk(ctx, peer, frame.Want{Range: want, Priority: wire.Handoff})
+func (a Auditor) fetchPatiently(ctx context.Context, peer network.Peer, request frame.Want) ([]byte, error) {
+	got, err := a.fetch(ctx, peer, request)
+	for try := 0; try < busyTries && wire.Busy.Has(err) && wait.Sleep(ctx, busyPause) == nil; try++ {
+		got, err = a.fetch(ctx, peer, request)
+	}
+	return got, err
+}
+
+func (a Auditor) fetch(ctx context.Context, peer network.Peer, request frame.Want) (got []byte, _ error) {
+	want := request.Range
+	answers, err := a.talk(ctx, peer, request)
 	if err != nil {
 		return nil, err
 	}

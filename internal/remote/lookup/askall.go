@@ -35,7 +35,7 @@ func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, silen
 	found, heard := claims{}, map[identity.ID]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askAllCalls)
-	for _, relay := range r.Relays() {
+	for _, relay := range r.Taking(f.Delivery.Format).Relays() {
 		if ctx.Err() != nil {
 			break
 		}
@@ -58,7 +58,7 @@ func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, silen
 	if err := group.Wait(); err != nil {
 		return Holders{}, nil, err
 	}
-	for _, relay := range r.Relays() {
+	for _, relay := range r.Taking(f.Delivery.Format).Relays() {
 		if !heard[relay.ID] {
 			silent = append(silent, relay.Peer())
 		}

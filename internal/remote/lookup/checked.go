@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"baton/internal/core/custody"
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/core/wire"
 )
 
 // Checked is the set of claims on one delivery whose signatures a lookup has verified. A holder signs its claim
@@ -33,8 +33,8 @@ func (h Holder) claim() digest.Hash {
 // FindAgain is like [Finder.Find], but checks only the claims that have changed since an earlier call, whose
 // result is before. The holders come without their signed records, since those may be unchecked. It waits longer
 // for a second keeper, without which no holder is [Holder.Agreed].
-func (f Finder) FindAgain(ctx context.Context, r *roster.Roster, before Checked) (Holders, Checked, error) {
-	holders, err := f.find(ctx, r, delivery.LotSet{}, before, 2)
+func (f Finder) FindAgain(ctx context.Context, r *roster.Roster, before Checked) (Found, Checked, error) {
+	holders, err := f.find(ctx, r, wire.LookupRequest{}, before, 2)
 	now := make(Checked, len(holders.all))
 	for i, h := range holders.all {
 		now[h.claim()], holders.all[i].Signed = struct{}{}, signed.Message{}

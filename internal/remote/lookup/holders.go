@@ -35,7 +35,7 @@ func (h Holder) beats(other Holder) bool {
 	if h.Current != other.Current {
 		return h.Current
 	}
-	return h.Record.Boot == other.Record.Boot && h.Record.Seq > other.Record.Seq
+	return (h.Current || h.Record.Boot == other.Record.Boot) && h.Record.Seq > other.Record.Seq
 }
 
 // Holders says where to try for each lot. Every entry is a relay's own signed
@@ -113,7 +113,7 @@ func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr stri
 	if err != nil || addr == "" || !record.IsOf(f.Delivery.ID, f.Delivery.Geometry.Lots()) {
 		return said
 	}
-	h := Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot, Sources: record.Lots}
+	h := Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && record.Stands(relay.Boot), Sources: record.Lots}
 	if old, ok := found[id]; (!ok || h.beats(old)) && (checked.has(h) || m.Verify(f.Network.ID) == nil) { // each keeper has another signature on the same claim
 		found[id] = h
 	}

@@ -2,7 +2,7 @@
 //
 // The recipient shows the relay its ticket once, over a splice, and gets a permit. In that call each names
 // its own IP address. For each connection, a middle relay then tells each end the other's port, and both dial.
-// docs/custody.md has the rules, and journal/hole-punching.md the reasons.
+// docs/design/custody.md has the rules, and journal/hole-punching.md the reasons.
 package punch
 
 import (

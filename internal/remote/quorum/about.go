@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 )
@@ -22,4 +23,20 @@ func (c *Client) AboutLinks(ctx context.Context) (programURL string, _ error) {
 		},
 	})
 	return programURL, err
+}
+
+// CheckPages returns [transport.ErrOlder] unless a quorum votes for links that name a page.
+func (c *Client) CheckPages(ctx context.Context) error {
+	c = c.now()
+	return gather(ctx, c, round[wire.AboutLinks]{
+		what: "ask about links for browsers",
+		ask: func(ctx context.Context, node network.Peer) (wire.AboutLinks, error) {
+			reply, err := do(ctx, c, node, wire.RecordAboutLinks, wire.None{})
+			if err == nil && !reply.Pages {
+				err = transport.Blame(node, transport.ErrOlder)
+			}
+			return reply, err
+		},
+		take: func(network.Peer, wire.AboutLinks) error { return nil },
+	})
 }

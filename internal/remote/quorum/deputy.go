@@ -3,11 +3,9 @@ package quorum
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -52,57 +50,10 @@ func (c *Client) Deputations(ctx context.Context, member identity.ID) (map[ident
 	})
 	for _, d := range all {
 		if err == nil && member == c.key.ID() && len(holders[d.Signed.Hash()]) < c.net.Quorum() {
-			err = gather(ctx, c, round[wire.None]{what: "write back the deputies", ask: func(ctx context.Context, node network.Peer) (wire.None, error) {
-				return wire.None{}, c.remind(ctx, node, d)
-			}})
+			err = gather(ctx, c, round[wire.None]{what: "write back the deputies", ask: calling(c, wire.RecordDepute, d.Signed)})
 		}
 	}
 	return all, err
-}
-
-// remind gives one node a deputation that is already signed. A node that is too old to have deputies needs none.
-func (c *Client) remind(ctx context.Context, node network.Peer, d record.Deputation) error {
-	if _, err := do(ctx, c, node, wire.RecordDepute, d.Signed); !errors.Is(err, transport.ErrOlder) {
-		return err
-	}
-	return nil
-}
-
-// MayHaveVotes returns those of a removed deputy's edits for which she may hold a quorum's votes. An edit is ruled
-// out if more nodes deny having voted for it than may lie or be left out of a quorum. Each node is given the
-// removal before it is asked, so that it can't vote after its denial.
-func (c *Client) MayHaveVotes(ctx context.Context, id delivery.ID, deputy identity.ID, edits []signed.Message) ([]signed.Message, error) {
-	c = c.now()
-	all, err := c.Deputations(ctx, c.key.ID())
-	if err != nil || !all[deputy].Removed {
-		return edits, err
-	}
-	denials := map[digest.Hash]int{}
-	err = gather(ctx, c, round[wire.ViewReply]{
-		what: "read the record", delivery: id,
-		ask: func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-			if err := c.remind(ctx, node, all[deputy]); err != nil {
-				return wire.ViewReply{}, err
-			}
-			return do(ctx, c, node, wire.RecordView, wire.ReadRequest{Delivery: id, Brief: true, Open: true})
-		},
-		take: func(_ network.Peer, reply wire.ViewReply) error {
-			shown := map[digest.Hash]bool{}
-			for _, m := range reply.Open {
-				shown[m.Hash()] = true
-			}
-			for _, e := range reply.Entries {
-				shown[e.Statement.Hash()] = true
-			}
-			for _, m := range edits {
-				if !shown[m.Hash()] {
-					denials[m.Hash()]++
-				}
-			}
-			return nil
-		},
-	})
-	return slices.DeleteFunc(slices.Clone(edits), func(m signed.Message) bool { return denials[m.Hash()] >= c.net.Size().Witnesses() }), err
 }
 
 // Depute puts the client's deputation on record.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -26,7 +27,7 @@ var errTaken = fault.NotFound.Errorf("the link was already used by someone else"
 // ended.
 func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, member *network.Membership) (err error) {
 	c = c.now()
-	b := &claimant{client: c, link: link, bid: statement.LinkClaim{Delivery: id, Round: 1, Owner: c.key.Public(), Member: member}}
+	b := &claimant{client: c, link: link, bid: statement.LinkClaim{Delivery: id, Round: 1, Owner: c.key.Public(), Member: member, Browser: transport.InBrowser()}}
 	for bids := range maxBids {
 		began, round := time.Now(), b.bid.Round
 		if err = b.try(ctx); err == nil || !fault.Later.Has(err) || b.bid.Round == round {
@@ -60,7 +61,7 @@ func (b *claimant) try(ctx context.Context) error {
 		return err
 	}
 	if claim.Round > b.lockRound {
-		b.lock, b.lockRound, b.bid.Owner, b.bid.Member = &lock, claim.Round, claim.Owner, claim.Member
+		b.lock, b.lockRound, b.bid.Owner, b.bid.Member, b.bid.Browser = &lock, claim.Round, claim.Owner, claim.Member, claim.Browser
 	}
 	claim.Final = true
 	final, err := b.vote(ctx, claim)
@@ -117,7 +118,7 @@ func (b *claimant) learn(contest record.Contest) {
 	if contest.Lock != nil {
 		if lock, err := record.NewSet(net, b.bid.Delivery).CheckLock(*contest.Lock, link); err == nil && lock.Round > b.lockRound {
 			b.lock, b.lockRound = contest.Lock, lock.Round
-			b.bid.Owner, b.bid.Member, b.bid.Round = lock.Owner, lock.Member, max(b.bid.Round, lock.Round+1)
+			b.bid.Owner, b.bid.Member, b.bid.Browser, b.bid.Round = lock.Owner, lock.Member, lock.Browser, max(b.bid.Round, lock.Round+1)
 		}
 	}
 }

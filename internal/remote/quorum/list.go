@@ -56,7 +56,11 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 		return nil, fault.Usage.Errorf("%.80q is not a delivery's id or root, nor the start of one", prefix)
 	}
 	nonce, began := newNonce(), time.Now()
-	l := c.askLists(ctx, wire.ListRequest{Prefix: prefix, Show: &nonce}, Catalog{})
+	request := wire.ListRequest{Prefix: prefix, Show: &nonce}
+	if slices.ContainsFunc(c.shelf.IDs(), func(id delivery.ID) bool { return strings.HasPrefix(id.String(), prefix) }) {
+		request.Show = nil // a second round trip costs less than the whole record
+	}
+	l := c.askLists(ctx, request, Catalog{})
 	defer l.stop()
 	for node := range l.calls {
 		if seen != nil {
@@ -73,9 +77,12 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 		err := fault.Usage.Errorf("%s starts %d deliveries, such as %s and %s", prefix, len(ids), ids[0], ids[1])
 		return nil, fault.WithHint(err, "give more of the id")
 	}
+	if request.Show == nil {
+		return c.Read(ctx, ids[0])
+	}
 	l.keepHints(ids[0])
 	return c.readBrief(ctx, question{
-		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: c.shown, began: began,
+		lastRead: c.unread(ids[0]), nonce: nonce, brief: true, remember: c.shown, began: began,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
 			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) {
 				return reply.shown

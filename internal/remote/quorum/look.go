@@ -31,6 +31,7 @@ type Cover struct {
 	SenderName string
 	Lineage    record.Lineage
 	Lapses     time.Time // the median of the nodes' answers; zero is never
+	Page       string    // on which the sender lets a browser use the link, as more nodes say than may lie; or ""
 	Keepers    []network.Peer
 	Holders    roster.Filter    // with the widenings
 	Passes     []signed.Message // for relays; any one will do
@@ -43,7 +44,7 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 	look := statement.Look{Delivery: id, Link: link.ID(), Looker: c.key.ID()}
 	request := wire.LookRequest{Look: signed.Sign(link, c.net.ID, look)}
 	var lapses []int64
-	widenings := statement.Widenings{}
+	widenings, pages := statement.Widenings{}, map[string]int{}
 	err := gatherForLink(ctx, c, round[wire.LookReply]{
 		what: "look at the link", ask: calling(c, wire.RecordLook, request),
 		take: func(node network.Peer, reply wire.LookReply) error {
@@ -57,6 +58,9 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 			cover.Admitted, cover.Root, cover.SenderName = r.Admitted, r.Seal.Root, reply.From.Text
 			cover.Lineage.Version = cmp.Or(cover.Lineage.Version, r.Version) // a node may lag, or leave these out
 			cover.Lineage.ReplacedBy = cmp.Or(cover.Lineage.ReplacedBy, r.ReplacedBy)
+			if pages[reply.Page]++; pages[reply.Page] > c.net.Faulty {
+				cover.Page = max(cover.Page, reply.Page)
+			}
 			cover.Passes, lapses = append(cover.Passes, reply.Pass), append(lapses, reply.Lapses)
 			for _, keeper := range reply.Keepers[:min(len(reply.Keepers), roster.KeeperCount)] {
 				if !slices.Contains(cover.Keepers, keeper) && c.net.CheckRelayAddr(keeper.Addr) == nil {

@@ -96,6 +96,11 @@ func (n *nodes) routes(i int) http.Handler {
 		view, have := record.View{Delivery: n.ID, Nonce: r.Nonce}, map[wire.EntryName]bool{}
 		reply.Entries, view.Digest = own.set.Brief()
 		reply.View = n.Sign(key, view)
+		if len(r.Prior) > 0 {
+			shown := own.set.Prior(true)
+			reply.Same = shown.Agreeing(r.Nonce, r.Prior)
+			reply.Entries = shown.Outside(reply.Same)
+		}
 		whole := own.next != nil
 		own.set, own.next = cmp.Or(own.next, own.set), nil
 		for _, name := range r.Have {

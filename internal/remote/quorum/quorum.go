@@ -83,12 +83,13 @@ type common struct {
 	hints    *cache.Map[delivery.ID, []wire.Hint]
 	shown    *cache.Map[delivery.ID, lastRead]
 	listed   *cache.Map[delivery.ID, lastRead] // see [Batch.Read]
+	shelf    Shelf
 }
 
 // New returns a client. client must authenticate with key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
 	shared := &common{
-		key: key, client: client,
+		key: key, client: client, shelf: noShelf{},
 		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
 		shown: cache.New[delivery.ID, lastRead](1), listed: cache.New[delivery.ID, lastRead](mostListed),
 	}

@@ -20,46 +20,29 @@ import (
 // Read returns a delivery's record. It holds every write that was done before the call, and no later read returns
 // an older one. The error is of class [fault.NotFound] if a quorum knows no such delivery of the caller's.
 //
-// Entries that Read or [Client.Resolve] got last time are not downloaded again.
+// Entries that the client has from its last read, or on its [Shelf], are not downloaded again.
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
-	last := c.lastRead(id)
-	return c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: c.shown})
-}
-
-// A lastRead caches a read's entries, so that the next read of the delivery need not download or verify them again.
-type lastRead struct {
-	have    named
-	checked *record.Set
-}
-
-func (c *Client) lastRead(id delivery.ID) lastRead {
-	if last, ok := c.listed.Get(id); ok {
-		c.listed.Remove(id)
-		return last
-	} else if last, ok := c.shown.Get(id); ok {
-		return last
-	}
-	return lastRead{checked: record.NewSet(c.net, id)}
+	return c.readBrief(ctx, question{lastRead: c.lastRead(id), nonce: newNonce(), brief: true, remember: c.shown})
 }
 
 // Refresh is like [Client.Read], for a caller who has checked some of the record.
 func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
 	c = c.now()
-	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
+	return c.readBrief(ctx, question{lastRead: lastRead{checked: checked}, nonce: newNonce(), brief: true})
 }
 
 // RefreshFor is like [Client.Refresh], for a record node that reads what user may see. A slice may not show as
 // [record.Delivered] even if the delivery is.
 func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user identity.ID) (*record.Record, error) {
 	c = c.now()
-	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
+	return c.readBrief(ctx, question{lastRead: lastRead{checked: checked}, nonce: newNonce(), brief: true, behalf: user, rough: true})
 }
 
 // Prove is like [Client.Read], for a record with every statement, and a proof.
 func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
-	reading, err := c.readWhole(ctx, c.lastRead(id), newNonce(), identity.ID{})
+	reading, err := c.readWhole(ctx, question{lastRead: c.lastRead(id), nonce: newNonce(), remember: c.shown})
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +57,7 @@ func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, err
 // if there is no record, or reader may not see it.
 func (c *Client) Answer(ctx context.Context, checked *record.Set, reader identity.ID, nonce custody.Nonce) (*record.Answer, error) {
 	c = c.now()
-	reading, err := c.readWhole(ctx, lastRead{checked: checked}, nonce, reader)
+	reading, err := c.readWhole(ctx, question{lastRead: lastRead{checked: checked}, nonce: nonce, behalf: reader})
 	if err != nil || !reading.Union().Readable(reader) {
 		return nil, err
 	}
@@ -152,14 +135,14 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 		q.open.set = reading.Union()
 	}
 	if q.remember != nil {
-		q.remember.Add(q.checked.ID(), lastRead{v.shown(reading), reading.Union()})
+		q.remember.Add(q.checked.ID(), v.after(reading))
 	}
 	return reading.Record(), nil
 }
 
 // readWhole gathers a quorum of views, and a quorum's signatures for their union.
-func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Nonce, behalf identity.ID) (*record.Reading, error) {
-	v := c.askViews(ctx, question{checked: last.checked, nonce: nonce, behalf: behalf, have: last.have})
+func (c *Client) readWhole(ctx context.Context, q question) (*record.Reading, error) {
+	v := c.askViews(ctx, q)
 	defer v.stop()
 	reading, err := v.gather(ctx)
 	if err != nil || !reading.Union().Readable(v.reader()) {
@@ -167,6 +150,9 @@ func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Non
 	}
 	if err := v.date(ctx, reading); err != nil {
 		return reading, err
+	}
+	if q.remember != nil {
+		q.remember.Add(q.checked.ID(), v.after(reading))
 	}
 	return reading, c.writeBack(ctx, reading)
 }

@@ -16,11 +16,18 @@ type openEdits struct {
 
 // ReadToEdit is like [Client.Read], for a sender, who also learns of every edit that has had a quorum's votes and is not on record.
 func (c *Client) ReadToEdit(ctx context.Context, id delivery.ID) (*record.Record, record.Unsettled, error) {
-	c = c.now()
-	last, shown := c.lastRead(id), &openEdits{}
-	known, err := c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: c.shown, open: shown})
+	known, open, err := c.now().readOpen(ctx, id)
 	if err != nil {
 		return nil, record.Unsettled{}, err
 	}
-	return known, shown.set.Unsettled(shown.proposals), nil
+	return known, open.set.Unsettled(open.proposals), nil
 }
+
+func (c *Client) readOpen(ctx context.Context, id delivery.ID) (*record.Record, *openEdits, error) {
+	open := &openEdits{}
+	known, err := c.readBrief(ctx, question{lastRead: c.lastRead(id), nonce: newNonce(), brief: true, remember: c.shown, open: open})
+	return known, open, err
+}
+
+// LastSet returns the statements that the latest read of a delivery has shown. The set is empty if they are forgotten.
+func (c *Client) LastSet(id delivery.ID) *record.Set { return c.inMemory(id).checked }

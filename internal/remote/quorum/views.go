@@ -19,16 +19,15 @@ import (
 
 // A question asks for the views of one delivery.
 type question struct {
-	checked *record.Set // what the reader has verified already; may be empty
-	nonce   custody.Nonce
-	brief   bool
+	lastRead // what the reader has verified already; may be empty
+	nonce    custody.Nonce
+	brief    bool
 	// behalf, if not zero, is the user whose view a record node asks for.
 	behalf identity.ID
 	// rough skips the extra work of making sure that a slice's delivery is not delivered.
 	rough bool
 	check bool // see [wire.ReadRequest]
-	// have has entries that views need only name, and remember, if not nil, keeps those shown for the next read.
-	have     named
+	// remember, if not nil, keeps what is shown for the next read.
 	remember *cache.Map[delivery.ID, lastRead]
 	open     *openEdits // if not nil, collects the open edits that the views show
 	// early, if not nil, returns the view that a node gave in another call, or nil.
@@ -40,12 +39,18 @@ type question struct {
 type views struct {
 	question
 	client *Client
+	prior  *record.Prior // of checked, if that is large
+	sums   []byte
 	calls  map[identity.ID]*pending[wire.ViewReply]
 	stop   func()
 }
 
 func (c *Client) askViews(ctx context.Context, q question) *views {
 	v := &views{question: q, client: c}
+	if q.checked.Large() {
+		v.prior = q.checked.Prior(q.brief)
+		v.sums = v.prior.Sums(q.nonce)
+	}
 	request := v.request()
 	request.Have, request.Share = q.have.largest(), !c.net.IsRecordNode(c.key.ID()) // a record node's connection is fast enough without shares
 	first, stopFirst := begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
@@ -58,25 +63,22 @@ func (c *Client) askViews(ctx context.Context, q question) *views {
 	})
 	shares := collectShares(c.net, first, q.have, cmp.Or(q.began, time.Now()))
 	calls, stop := begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
-		return shares.view(ctx, v, node)
+		return v.expand(shares.view(ctx, v, node))
 	})
 	v.calls, v.stop = calls, func() { stopFirst(); stop() }
 	return v
 }
 
 func (v *views) request() wire.ReadRequest {
-	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Check: v.check, For: v.behalf, Open: v.open != nil}
+	return wire.ReadRequest{Delivery: v.checked.ID(), Nonce: v.nonce, Brief: v.brief, Prior: v.sums, Check: v.check, For: v.behalf, Open: v.open != nil}
 }
 
-// shown returns the entries of the views that reading has taken.
-func (v *views) shown(reading *record.Reading) named {
-	var replies []*wire.ViewReply
-	for node, call := range v.calls {
-		if call.succeeded() && reading.Heard(node) {
-			replies = append(replies, &call.reply)
-		}
+// expand puts back into a view the parts that the node left out because the reader has them.
+func (v *views) expand(reply wire.ViewReply, err error) (wire.ViewReply, error) {
+	if err == nil && v.prior != nil {
+		reply.Entries = append(v.prior.Within(reply.Same), reply.Entries...)
 	}
-	return namesIn(replies...)
+	return reply, err
 }
 
 func (v *views) reader() identity.ID { return cmp.Or(v.behalf, v.client.key.ID()) }
@@ -174,7 +176,7 @@ func (v *views) takeAs(ctx context.Context, checked *record.Set, known []record.
 			if _, err := c.store(ctx, node, id, known); err != nil {
 				return reply, err
 			}
-			return c.view(ctx, node, v.request(), v.have)
+			return v.expand(c.view(ctx, node, v.request(), v.have))
 		},
 		take: func(node network.Peer, reply wire.ViewReply) error {
 			if known != nil && len(reply.Entries) == 0 {
@@ -208,6 +210,8 @@ type Batch struct {
 // that was done before this call. Its calls end soon after ctx does.
 func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 	c = c.now()
+	shelved := c.shelf.IDs()
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id delivery.ID) bool { return slices.Contains(shelved, id) })
 	b := &Batch{client: c, nonce: newNonce(), places: make(map[delivery.ID]int, len(ids))}
 	for i, id := range ids {
 		b.places[id] = i
@@ -224,16 +228,17 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 
 // Read is like [Client.Read], for one of the batch's ids. A node whose reply failed or
 // left it out is asked for it alone. So is every node, once the batch's epoch is over, and in a repeated
-// read, since the same replies would fail in the same way.
+// read, since the same replies would fail in the same way. A record that is on the [Shelf] is read by itself.
 //
 // The next read of the delivery, such as that for its verdict, need not download or verify these entries again.
 func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	if _, again := b.read.LoadOrStore(id, true); again || b.client.now() != b.client {
+	at, batched := b.places[id]
+	if _, again := b.read.LoadOrStore(id, true); again || !batched || b.client.now() != b.client {
 		return b.client.Read(ctx, id)
 	}
-	page, place := b.pages[b.places[id]/wire.MaxViews](), b.places[id]%wire.MaxViews
+	page, place := b.pages[at/wire.MaxViews](), at%wire.MaxViews
 	return b.client.readBrief(ctx, question{
-		checked: record.NewSet(b.client.net, id), nonce: b.nonce, brief: true, remember: b.client.listed,
+		lastRead: b.client.unread(id), nonce: b.nonce, brief: true, remember: b.client.listed,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
 			if reply, err := page[node.ID].wait(ctx); err == nil && place < len(reply.Views) {
 				return &reply.Views[place]

@@ -74,16 +74,22 @@ func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed
 // effect for good. It first gathers votes for those that need them and don't
 // have them among statements. Errors include [ErrRefused], [ErrSplit] and [ErrShort].
 func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) error {
+	_, err := c.Enact(ctx, id, statements, attachments)
+	return err
+}
+
+// Enact is [Client.Propose], and also returns the statements with their votes.
+func (c *Client) Enact(ctx context.Context, id delivery.ID, statements []signed.Message, attachments [][]byte) ([]record.Entry, error) {
 	c = c.now()
 	entries, open := record.Group(c.net, statements)
 	if len(entries)+len(open) == 0 {
-		return errors.New("nothing to record: votes must come with their statement")
+		return nil, errors.New("nothing to record: votes must come with their statement")
 	}
 	teach := c.teacher(ctx, id)
 	if len(open) > 0 {
 		decided, err := c.vote(ctx, wire.VoteRequest{Delivery: id, Entries: entries, Proposals: open, Attachments: attachments}, teach)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		entries = append(entries, decided...)
 	}
@@ -100,9 +106,9 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 		},
 	})
 	if fault.Later.Has(err) || errors.Is(err, ErrEnding) {
-		return unsettled{err}
+		return nil, unsettled{err}
 	}
-	return err
+	return entries, err
 }
 
 // Try returns the error that the vote in [Client.Propose] would give just now. It uses up none of the delivery's limits.
@@ -142,7 +148,7 @@ type teacher func(context.Context, network.Peer) (bool, error)
 // teacher reads the record at most once, and only if it is needed.
 func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
 	read := wait.OnceValues(func() ([]record.Entry, error) {
-		v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true})
+		v := c.askViews(ctx, question{lastRead: c.unread(id), nonce: newNonce(), brief: true})
 		defer v.stop()
 		reading, err := v.take(ctx, v.checked, nil)
 		return reading.Union().Entries(), err

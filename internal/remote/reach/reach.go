@@ -1,6 +1,6 @@
 // Package reach makes a relay callable: at its own address, at a port that it maps on
 // its router, or through middle relays. It also is a middle relay for others.
-// docs/custody.md has the outline, and journal/reach.md the protocol.
+// docs/design/custody.md has the outline, and journal/reach.md the protocol.
 package reach
 
 import (

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/home"
 	"baton/internal/home/label"
+	"baton/internal/home/shelf"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/recipient"
@@ -39,7 +40,7 @@ type Account struct {
 // to tracker. The caller closes it.
 func New(h *home.Home, link *transport.Line, tracker *progress.Tracker) *Account {
 	client := transport.NewUserClient(h.Key, link, h.Network)
-	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker, clock: &follow.Clock{Network: h.Network, Client: client}}
+	return &Account{Home: h, Client: client, Records: shelf.Records(h, client), Progress: tracker, clock: &follow.Clock{Network: h.Network, Client: client}}
 }
 
 // Reporting returns an account that shares a's connections and reports to tracker.

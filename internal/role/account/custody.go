@@ -47,7 +47,7 @@ func Explain(v placement.Verdict) string {
 	return map[placement.Verdict]string{
 		placement.Safe:       "it has every copy that the sender asked for, as far as was checked",
 		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
-		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
+		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity; with the files, `baton heal` uploads the parts that have no copy",
 		placement.Lost:       custody.LostText,
 		Unknown:              custody.UnknownText,
 		Uploading:            "the sender has not handed it off yet",
@@ -95,6 +95,9 @@ func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 	}
 	if !report.Released {
 		c.Checked = Checked{time.Now().UTC().Truncate(time.Second), report.Checks.Describe("now"), report.Checks}
+	}
+	if !report.SilentSince.IsZero() {
+		c.Checked.Text += "; relays that may hold it are silent, the last of them since " + report.SilentSince.UTC().Format("2006-01-02 15:04 MST")
 	}
 	switch c.Verdict = report.Verdict; {
 	case report.Released:

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +27,7 @@ type Deputy struct {
 	Party
 	Since     time.Time // by the user's clock
 	Withdrawn bool      // she has no valid invite left, and so can do nothing
+	Removing  bool      // her rights have ended, but an edit that she had begun may yet take effect
 }
 
 // An Addition is a recipient whom a deputy has named, and who is not revoked, in a delivery that the relays hold.
@@ -44,7 +44,7 @@ func (a *Account) user(ctx context.Context, id identity.ID) (quorum.User, error)
 	return progress.Await(ctx, a.Progress, func() (quorum.User, error) { return a.Records.User(ctx, id) })
 }
 
-// Deputies returns the user's deputies, in the order in which they were named.
+// Deputies returns the user's deputies, in the order in which they were named, with those whose removal has not ended.
 func (a *Account) Deputies(ctx context.Context) ([]Deputy, error) {
 	all, err := a.deputations(ctx, a.Home.ID())
 	if err != nil {
@@ -52,13 +52,14 @@ func (a *Account) Deputies(ctx context.Context) ([]Deputy, error) {
 	}
 	deputies := []Deputy{}
 	for _, id := range slices.SortedFunc(maps.Keys(all), identity.Compare) {
-		if all[id].Removed {
+		if all[id].Removed && !all[id].Unsettled() {
 			continue
 		}
 		deputy, err := a.describeDeputy(ctx, id, all[id].Time)
 		if err != nil {
 			return nil, err
 		}
+		deputy.Removing = all[id].Removed
 		deputies = append(deputies, deputy)
 	}
 	slices.SortStableFunc(deputies, func(a, b Deputy) int { return a.Since.Compare(b.Since) })
@@ -71,7 +72,7 @@ func (a *Account) describeDeputy(ctx context.Context, id identity.ID, since int6
 		return Deputy{}, err
 	}
 	user, err := a.user(ctx, id)
-	deputy := Deputy{Party{ID: id, Name: contacts.NameOf(id)}, record.Claimed(since), fault.NotFound.Has(err)}
+	deputy := Deputy{Party{ID: id, Name: contacts.NameOf(id)}, record.Claimed(since), fault.NotFound.Has(err), false}
 	if deputy.Withdrawn {
 		return deputy, nil
 	} else if user.Member != nil {
@@ -97,20 +98,21 @@ func (a *Account) oneColleague(who string) (identity.ID, error) {
 	return identity.ID{}, err
 }
 
-// depute puts a deputation on record.
-func (a *Account) depute(ctx context.Context, word statement.Deputation) error {
+// depute puts the next deputation on record, and returns the one that then counts.
+func (a *Account) depute(ctx context.Context, word statement.Deputation) (record.Deputation, error) {
 	word.Member = a.Home.Member.Unnamed()
 	if err := a.Progress.Retry(ctx, func() error { return a.Records.Depute(ctx, word) }); err != nil {
-		return err
+		return record.Deputation{}, err
 	}
 	now, err := a.deputations(ctx, a.Home.ID())
 	if err == nil && now[word.Deputy].Removed != word.Removed {
 		err = fault.WithHint(errors.New("another command changed that deputy at the same time"), "see `baton deputy list`, and run this again if it is still what you want")
 	}
-	return err
+	return now[word.Deputy], err
 }
 
 // AddDeputy makes a member the user's deputy, for the live deliveries and all later ones. Repeating it is harmless.
+// It first ends her unsettled removal, and so may fail with an [*UndecidedError].
 func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	id, err := a.oneColleague(who)
 	if err != nil {
@@ -126,11 +128,17 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	} else if err != nil {
 		return Deputy{}, err
 	}
-	if err := a.endMissedCancels(ctx, all, id); err != nil {
-		return Deputy{}, err
+	last := all[id]
+	if last.Unsettled() {
+		live, err := a.liveSent(ctx)
+		if err != nil {
+			return Deputy{}, err
+		} else if last, err = a.settle(ctx, last, live); err != nil {
+			return Deputy{}, err
+		}
 	}
-	word := all[id].Next(id, false, a.Now(ctx))
-	if err := a.depute(ctx, word); err != nil {
+	word := last.Next(id, false, a.Now(ctx))
+	if _, err := a.depute(ctx, word); err != nil {
 		return Deputy{}, err
 	}
 	if err := a.appointEverywhere(ctx, user); err != nil {
@@ -200,6 +208,7 @@ func (a *Account) unlessRefused(id delivery.ID, err error) error {
 
 // RemoveDeputy ends a deputy's rights. It returns whom she has named in the live deliveries, since those stay named.
 // It signs a removal even for someone who is no deputy, since a stopped command may have told one node that she is.
+// It fails with an [*UndecidedError] while an edit that she had begun may yet take effect.
 func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Addition, error) {
 	id, err := a.oneColleague(who)
 	if err != nil {
@@ -209,29 +218,17 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	if err != nil {
 		return Party{}, nil, err
 	}
-	word := all[id].Next(id, true, a.Now(ctx))
-	if err := a.depute(ctx, word); err != nil {
+	removal, err := a.depute(ctx, all[id].Next(id, true, a.Now(ctx)))
+	if err != nil {
 		return Party{}, nil, err
 	}
 	live, err := a.liveSent(ctx)
 	if err != nil {
 		return Party{}, nil, err
 	}
-	endCancel := a.cancelEnder(all, id, word.Time)
-	added, err := onEach(ctx, a, live, func(ctx context.Context, live delivery.ID) (_ []Addition, unsettled error) {
-		// Once a removal is settled, any edit that a node shows as begun is harmless, or that node is lying.
-		if !word.Settled {
-			unsettled = a.Editor().Settle(ctx, live, id)
-			if unsettled == nil {
-				unsettled = endCancel(ctx, live)
-			}
-		}
-		added, err := a.additions(ctx, live, id)
-		return added, cmp.Or(unsettled, err)
-	})
-	if word.Settled = true; err == nil {
-		err = a.depute(ctx, word)
-	}
+	_, unsettled := a.settle(ctx, removal, live)
+	added, err := onEach(ctx, a, live, func(ctx context.Context, live delivery.ID) ([]Addition, error) { return a.additions(ctx, live, id) })
+	err = cmp.Or(unsettled, err)
 	if err != nil {
 		for _, one := range added {
 			a.Progress.Warn(fmt.Sprintf("the deputy has added %s to delivery %s, who stays until revoked", one.Recipient.ID, one.Delivery.Short()))
@@ -244,33 +241,21 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	return former.Party, added, err
 }
 
-// cancelEnder returns a function that makes a removed deputy's unfinished cancel of a delivery dead. It is only for
-// a cancel that is known to lack a quorum's votes.
-func (a *Account) cancelEnder(all map[identity.ID]record.Deputation, deputy identity.ID, removed int64) func(context.Context, delivery.ID) error {
-	var room atomic.Int64 // dead cancels must leave places for deputies
-	room.Store(int64(record.MaxDeputations/2 - len(all)))
-	return func(ctx context.Context, id delivery.ID) error {
-		mark := record.DeadCancel(deputy, id)
-		if all[mark].Removed || !a.Records.BeganToCancel(ctx, id, deputy, all[deputy].Settled) || room.Add(-1) < 0 {
-			return nil
-		}
-		return a.depute(ctx, record.Deputation{}.Next(mark, true, record.Claimed(removed)))
+// settle marks a removal as settled, unless an edit that the deputy had begun may yet change a live delivery. From then
+// on, any edit of hers that a node shows as begun is harmless, or that node is lying.
+func (a *Account) settle(ctx context.Context, removal record.Deputation, live []Status) (record.Deputation, error) {
+	if removal.Settled {
+		return removal, nil
 	}
-}
-
-// endMissedCancels runs before a deputy is named again, which would bring back a cancel whose only vote was on a
-// node that was down during her removal.
-func (a *Account) endMissedCancels(ctx context.Context, all map[identity.ID]record.Deputation, deputy identity.ID) error {
-	if !all[deputy].Settled {
-		return nil
-	}
-	live, err := a.liveSent(ctx)
+	edits, err := onEach(ctx, a, live, func(ctx context.Context, id delivery.ID) ([]BegunEdit, error) { return a.begun(ctx, id, removal) })
 	if err != nil {
-		return err
+		return removal, err
+	} else if len(edits) > 0 {
+		return removal, fault.WithHint(&UndecidedError{edits}, "decide each with one of its commands, and run this again; an add or a revoke counts for later versions too")
 	}
-	endCancel := a.cancelEnder(all, deputy, all[deputy].Time)
-	_, err = onEach(ctx, a, live, func(ctx context.Context, id delivery.ID) ([]struct{}, error) { return nil, endCancel(ctx, id) })
-	return err
+	word := removal.Next(removal.Deputy, true, record.Claimed(removal.Time))
+	word.Time, word.Settled = removal.Time, true // so that it outranks no later command
+	return a.depute(ctx, word)
 }
 
 // additions returns whom a deputy has named in a delivery, or in an earlier version from which it has inherited them.

@@ -14,7 +14,9 @@ func (a *Account) drives() home.Places { return a.Home.Drives() }
 // Receive is like [recipient.Receive], unless the folder lies where an earlier
 // transfer found a drive and none is mounted.
 func (a *Account) Receive(ctx context.Context, options recipient.Options) (recipient.Result, error) {
-	if err := a.UseDrive(options.Out); err != nil {
+	if options.Store != nil {
+		return recipient.Receive(ctx, options)
+	} else if err := a.UseDrive(options.Out); err != nil {
 		return recipient.Result{}, err
 	}
 	return recipient.Receive(ctx, options)

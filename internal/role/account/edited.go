@@ -14,8 +14,10 @@ import (
 func (a *Account) Edited(ctx context.Context, id delivery.ID, err error) (s Status, _ error) {
 	if err == nil {
 		s, err = a.Status(ctx, id, "")
-		if after := a.outcome.After(id); fault.NotFound.Has(err) && after != nil {
-			s, err = a.lastSeen(after)
+		if fault.NotFound.Has(err) {
+			if after := a.Editor().LastSeen(ctx, id); after != nil {
+				s, err = a.lastSeen(after)
+			}
 		}
 	}
 	if fault.NotFound.Has(err) && a.outcome.Changed(id) { // that class would say that the change was refused
@@ -30,6 +32,6 @@ func (a *Account) lastSeen(after *record.Record) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	a.Progress.Warn("your change is in effect, but you can no longer see delivery " + after.ID.Short() + "; this is its last status that you saw, with your change")
+	a.Progress.Warn("your change is on record, but you can no longer see delivery " + after.ID.Short() + "; this is its last status that you saw, with your change")
 	return viewer.Status(after), nil
 }

@@ -13,18 +13,7 @@ import (
 func (v Viewer) houses(r *record.Record) []Recipient {
 	houses, teams := make([]Recipient, 0, len(r.Recipients)), map[string]int{}
 	for _, named := range r.Recipients {
-		line := Recipient{
-			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
-			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
-			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, Added: named.Added(), LinkLapses: r.LinkLapses(named),
-			AddedBy: v.deputyParty(r, named.AddedBy), RevokedBy: v.deputyParty(r, named.RevokedBy),
-		}
-		if named.State == record.Failed {
-			line.Reason, line.ReasonText = named.Failure, named.Failure.Explain()
-		}
-		if signedForAnother(r, named) {
-			line.State, line.Time, line.Percent = record.Revoked, named.RevokedWhen, 0
-		}
+		line := v.line(r, named)
 		switch at, known := teams[named.Team]; {
 		case named.Team == "":
 			houses = append(houses, line)
@@ -38,6 +27,24 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 		houses[at] = teamLine(houses[at].Name, houses[at].Team)
 	}
 	return houses
+}
+
+func (v Viewer) line(r *record.Record, named record.Recipient) Recipient {
+	line := Recipient{
+		ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
+		Link: named.Link != "", Owner: named.Owner, Page: named.Page, Browser: named.Browser, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
+		Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, Added: named.Added(), LinkLapses: r.LinkLapses(named),
+		AddedBy: v.deputyParty(r, named.AddedBy), RevokedBy: v.deputyParty(r, named.RevokedBy),
+	}
+	line.HasPart = named.State == record.Receiving && named.Finished
+	line.Paused = named.State == record.Receiving && named.Paused
+	if named.State == record.Failed {
+		line.Reason, line.ReasonText = named.Failure, named.Failure.Explain()
+	}
+	if signedForAnother(r, named) {
+		line.State, line.Time, line.Percent = record.Revoked, named.RevokedWhen, 0
+	}
+	return line
 }
 
 // signedForAnother reports whether the receipt on a revoked line belongs to a line of the same key that has

@@ -2,14 +2,13 @@ package account
 
 import (
 	"encoding/json"
-	"path/filepath"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/home/note"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/disk"
 )
 
 // known holds the statuses that were last read, so that a listing reads only the
@@ -36,19 +35,27 @@ func (k known) current(id delivery.ID, catalog quorum.Catalog) (Status, bool) {
 }
 
 // knownFile has the number of its format in its name.
-func (a *Account) knownFile() (string, error) {
-	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
-	return filepath.Join(dir, "statuses.9"), err
+const knownFile = "statuses.9"
+
+// readCache reads what [writeCache] has stored into value. It reports false if that is missing or damaged.
+func readCache[T any](a *Account, file string, value *T) bool {
+	data, kept := note.Read[[]byte](a.Home, "finished", a.Home.ID().String(), file)
+	return kept && json.Unmarshal(data, value) == nil
+}
+
+// writeCache stores value, if it can. It adds a checksum, since damaged JSON often still parses.
+func writeCache[T any](a *Account, file string, value T) {
+	if data, err := json.Marshal(value); err == nil {
+		_ = note.Write(a.Home, "finished", a.Home.ID().String(), file, data)
+	}
 }
 
 func (a *Account) readKnown() known {
 	var kept known
-	if path, err := a.knownFile(); err == nil {
-		if data, err := disk.ReadFile(path); err == nil && json.Unmarshal(data, &kept) == nil && kept != nil {
-			return kept
-		}
+	if !readCache(a, knownFile, &kept) || kept == nil {
+		return known{}
 	}
-	return known{}
+	return kept
 }
 
 // keepKnown adds statuses, which were read after catalog, to kept. It stores it if
@@ -63,12 +70,8 @@ func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []known
 			changed = changed || has
 		}
 	}
-	if !changed {
-		return
-	}
-	path, pathErr := a.knownFile()
-	if data, err := json.Marshal(kept); err == nil && pathErr == nil {
-		_ = disk.WriteFile(path, data, 0o600)
+	if changed {
+		writeCache(a, knownFile, kept)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/series"
 	"baton/internal/core/statement"
 	"baton/internal/system/wait"
 )
@@ -63,12 +64,8 @@ type Action struct {
 	Reason statement.Cause // for a failure
 }
 
-// Actions returns the history in a record that has a proof, oldest first. noted has this home's times for statements without one.
-func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all []Action, _ error) {
-	acts, err := r.Acts()
-	if err != nil {
-		return nil, err
-	}
+// actions returns the history in a record's acts, oldest first. noted has this home's times for statements without one.
+func (v Viewer) actions(r *record.Record, acts []record.Act, noted map[digest.Hash]time.Time) (all []Action) {
 	slices.SortStableFunc(acts, func(a, b record.Act) int { return cmp.Compare(turnOf(a), turnOf(b)) })
 	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}, signed: map[identity.ID]time.Time{}, appointed: map[identity.ID]time.Time{}}
 	for _, act := range acts {
@@ -84,15 +81,16 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 		all = append(all, reader.tell(act, reader.date(act, noted[act.Hash]))...)
 	}
 	slices.SortStableFunc(all, func(a, b Action) int { return a.Order.Compare(b.Order) })
-	return all, nil
+	return all
 }
 
 // A Historian reads the histories of deliveries. It is safe for concurrent use.
 type Historian struct {
 	*Account
 	Viewer Viewer
-	Noted  map[digest.Hash]time.Time // see [Viewer.Actions]
+	Noted  map[digest.Hash]time.Time // this home's times for statements without one
 
+	kept   *pasts
 	asking wait.Mutex
 	words  map[identity.ID]map[identity.ID]record.Deputation // by member
 }
@@ -100,18 +98,15 @@ type Historian struct {
 // History returns the actions in a delivery's record, and then the removals and returns of its deputies.
 // A deputy learns only of her own, and a recipient of none.
 func (h *Historian) History(ctx context.Context, id delivery.ID) ([]Action, error) {
-	r, err := h.Prove(ctx, id)
-	if err != nil {
-		return nil, err
+	p, err := h.past(ctx, id)
+	if err != nil || len(p.Deputies) == 0 {
+		return p.Actions, err
 	}
-	all, err := h.Viewer.Actions(r, h.Noted)
-	if err != nil || len(r.Deputies) == 0 || r.Slice != (identity.ID{}) {
-		return all, err
-	}
-	words, err := h.wordsOf(ctx, r.Sender)
-	for _, deputy := range r.Deputies {
-		a := all[slices.IndexFunc(all, func(a Action) bool { return a.Kind == DeputyAdded && a.Whom.ID == deputy.ID })]
-		for _, turn := range words[deputy.ID].TurnsSince(a.Time) {
+	all := slices.Clip(p.Actions)
+	words, err := h.wordsOf(ctx, p.Sender)
+	for _, deputy := range p.Deputies {
+		a := all[slices.IndexFunc(all, func(a Action) bool { return a.Kind == DeputyAdded && a.Whom.ID == deputy })]
+		for _, turn := range words[deputy].TurnsSince(a.Time) {
 			if a.Kind, a.Time, a.Order = DeputyAdded, turn.Time, slices.MaxFunc([]time.Time{a.Order, turn.Time}, time.Time.Compare); turn.Removed {
 				a.Kind = DeputyRemoved
 			}
@@ -119,6 +114,21 @@ func (h *Historian) History(ctx context.Context, id delivery.ID) ([]Action, erro
 		}
 	}
 	return all, err
+}
+
+func (h *Historian) past(ctx context.Context, id delivery.ID) (Past, error) {
+	if p, current := h.kept.current(id, h.Noted); current {
+		return p, nil
+	}
+	r, err := h.Prove(ctx, id)
+	if err != nil {
+		return Past{}, err
+	}
+	p, err := h.Viewer.Past(r, h.Noted)
+	if err == nil {
+		h.kept.add(r, p)
+	}
+	return p, err
 }
 
 func (h *Historian) wordsOf(ctx context.Context, member identity.ID) (map[identity.ID]record.Deputation, error) {
@@ -292,8 +302,10 @@ func (s *chronicle) party(id identity.ID) Party {
 	}
 	if p.Member = line.Member; id == s.record.Sender {
 		p.Member = s.record.SenderName
-	} else if s.ID == s.record.Sender || s.record.ShownToDeputy(s.ID) { // who has named its links
-		p.Name = cmp.Or(p.Name, line.Link)
+	} else if s.ID == s.record.Sender || s.record.ShownToDeputy(s.ID) { // who has named its links and teams
+		if p.Name = cmp.Or(p.Name, series.House(s.record, line)); p.Name+p.Member == "" {
+			p.Name = line.Team
+		}
 	}
 	return p
 }

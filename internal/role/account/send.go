@@ -27,7 +27,12 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	path, _ := filepath.Abs(options.Path) // the send reports a failure of the same
 	written := label.New(path, options.Title, options.Note)
 	var labelling sync.WaitGroup
-	options.Offered = func(id delivery.ID) { labelling.Go(func() { a.KeepLabel(id, written) }) }
+	offered := options.Offered
+	options.Offered = func(id delivery.ID) {
+		if labelling.Go(func() { a.KeepLabel(id, written) }); offered != nil {
+			offered(id)
+		}
+	}
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
 	options.Noted = func(sent sender.Result) {
 		labelling.Wait()
@@ -60,6 +65,9 @@ func (a *Account) CheckSend(ctx context.Context, options sender.Options) error {
 // requireDrives checks the drives under a send's paths, and has its scans check the others.
 // It adds to notes those of the drives that Again goes without.
 func (a *Account) requireDrives(options *sender.Options, notes *[]string) error {
+	if options.From != nil {
+		return nil
+	}
 	drives := a.drives()
 	absent := func(folder, note string) error {
 		if *notes = append(*notes, note); options.Again {
@@ -109,15 +117,17 @@ func checkFolders(drives home.Places, found *source.Source, absent func(folder, 
 }
 
 // Scan returns the source that [Account.Send] would send, which the caller closes. It calls no node.
-func (a *Account) Scan(ctx context.Context, options sender.Options, warn func(string)) (*source.Source, error) {
+func (a *Account) Scan(ctx context.Context, options sender.Options, warn func(string)) (sender.Found, error) {
 	options.Home, options.Progress = a.Home, a.Progress
 	a.Progress.Phase("scanning", 0)
-	return options.Scan(ctx, warn)
+	return options.Find(ctx, warn)
 }
 
-// Sources returns the paths that a send reads.
+// Sources returns the paths on disk that a send reads.
 func Sources(options sender.Options) []string {
-	if len(options.Parts) > 0 {
+	if options.From != nil {
+		return nil
+	} else if len(options.Parts) > 0 {
 		return options.Parts
 	}
 	return []string{options.Path}

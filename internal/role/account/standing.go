@@ -54,8 +54,16 @@ func (s Status) Arrived() bool { return s.Standing == record.Delivered }
 
 // Takers returns the members of a team who have collected the key or signed, and so may have the files.
 func (r Recipient) Takers() []Recipient {
-	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.Collected && member.State != record.Complete })
+	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.mayHaveFiles() })
 }
+
+// Singled returns the members of a team that its own line does not speak for: those who may have the files, and those
+// who are revoked while the team is not.
+func (r Recipient) Singled() []Recipient {
+	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.mayHaveFiles() && (!member.Revoked || r.Revoked) })
+}
+
+func (r Recipient) mayHaveFiles() bool { return r.Collected || r.State == record.Complete }
 
 // Since returns when r got its standing.
 func (r Recipient) Since() time.Time {

@@ -30,6 +30,8 @@ type Status struct {
 	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
 	Bytes         int64 `json:"bytes"`
 	Copies        int   `json:"copies"`
+	// Urgent says that the sender has asked the recipients to fetch it first.
+	Urgent bool `json:"urgent,omitempty"`
 	// Holders are the only relays that may hold it, if its sender has restricted that.
 	Holders roster.Filter `json:"held_only_on,omitzero"`
 
@@ -65,10 +67,11 @@ type Status struct {
 	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no timestamps
 
 	Lineage
-	// Versions are the versions of the package that the reader may see, the oldest first. Others are people who
-	// have signed for one of those, and are not among Recipients. Only [Viewer.Among] sets these two, and
-	// [Recipient.HasVersion].
+	// Versions are the versions of the package that the reader may see, the oldest first. Signers has a line for each
+	// key that has signed for one of those, and Others has the signers that are not among Recipients. Only
+	// [Viewer.Among] sets these three, and [Recipient.HasVersion].
 	Versions []Edition   `json:"versions,omitempty"`
+	Signers  []Recipient `json:"signers,omitempty"`
 	Others   []Recipient `json:"others,omitempty"`
 
 	// Partial says that Recipients has only the reader's own, and that there may be others.
@@ -105,10 +108,15 @@ type Recipient struct {
 	// Stalled says that the recipient is receiving, but has reported no progress for a long time: half an hour, on
 	// most networks.
 	Stalled bool `json:"stalled,omitempty"`
+	// Paused says that the recipient is receiving, and that its download waits in its queue. It is never Stalled too.
+	Paused bool `json:"paused,omitempty"`
+	// HasPart says that the recipient's latest download was of some chosen files, and has finished. Its State is
+	// receiving, and it is never Stalled.
+	HasPart bool `json:"has_part,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no valid invite left.
 	// For an unused link, it says that of the deputy who made it.
 	Withdrawn bool `json:"withdrawn,omitempty"`
-	// HasVersion is the latest version of the package that it has signed for, if there are several.
+	// HasVersion is the latest version of the package that ID has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
 	// HasDelivery is that version. Two corrections that were sent at once have one number.
 	HasDelivery delivery.ID `json:"has_delivery,omitzero"`
@@ -119,6 +127,11 @@ type Recipient struct {
 	// LinkLapses is when a link that is still unused can no longer be used, and Lapsed says that this time has come.
 	LinkLapses time.Time `json:"link_lapses,omitzero"`
 	Lapsed     bool      `json:"lapsed,omitempty"`
+	// Page is the address of the page on which the sender has let a browser use the link.
+	Page string `json:"page,omitempty"`
+	// Browser is the word of the link's owner that it is a browser. Its receipt then means that the files were
+	// saved and checked, and not that they were synced to the disk.
+	Browser bool `json:"browser,omitempty"`
 }
 
 // A Viewer is who looks at a record. The zero value is a stranger.
@@ -138,7 +151,7 @@ func (a *Account) Viewer() (Viewer, error) {
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
-		Bytes: v.sizeOf(r), Copies: r.Admitted.Copies,
+		Bytes: v.sizeOf(r), Copies: r.Admitted.Copies, Urgent: r.Admitted.Urgent,
 		State: r.State, Released: len(r.Release) > 0, OnlyLent: r.OnlyLent(), Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
@@ -184,7 +197,8 @@ func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
 		s.eachPerson(func(r *Recipient) {
-			r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > timeout
+			r.Stalled = r.State == record.Receiving && !r.HasPart && now().Sub(r.Time) > timeout
+			r.Paused = r.Paused && !r.Stalled // a queue that still runs says so again within that time
 			r.Lapsed = !r.Revoked && !r.LinkLapses.IsZero() && !now().Before(r.LinkLapses)
 		})
 	}

@@ -39,6 +39,19 @@ func (s Status) held() bool {
 // Judge sets Custody and Checked in those of statuses that the relays are meant to hold. The
 // record can't say that, since it does not change when holders leave.
 func (a *Account) Judge(ctx context.Context, statuses []Status) {
+	a.judge(ctx, statuses, recipient.Verdict)
+}
+
+// JudgeList is like [Account.Judge], but starts from the keepers' summaries if there are several statuses.
+func (a *Account) JudgeList(ctx context.Context, statuses []Status) {
+	if len(statuses) == 1 {
+		a.Judge(ctx, statuses)
+	} else {
+		a.judge(ctx, statuses, recipient.Glance)
+	}
+}
+
+func (a *Account) judge(ctx context.Context, statuses []Status, verdict func(context.Context, recipient.Options, *holder.Window) (recipient.CustodyReport, error)) {
 	tracker := progress.From(ctx)
 	ctx, cancel := tracker.Deadline(progress.With(ctx, tracker), judgeTime, judgeGap)
 	defer cancel()
@@ -61,7 +74,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 		group.Go(func() error {
 			options := quiet.Receiving(s.Delivery)
 			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
-			if report, err := recipient.Verdict(ctx, options, window); err == nil {
+			if report, err := verdict(ctx, options, window); err == nil && !report.Postponed {
 				held := custodyOf(s.Delivery, report)
 				statuses[i].Custody, statuses[i].Checked = held.Verdict, held.Checked
 			}

@@ -1,12 +1,15 @@
 package account
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 	"baton/internal/role/sender"
 	"baton/internal/system/progress"
 )
@@ -63,59 +66,78 @@ func (a *Account) Series(ctx context.Context, r *record.Record) ([]*record.Recor
 	return progress.Await(ctx, a.Progress, func() ([]*record.Record, error) { return a.Records.Series(ctx, r) })
 }
 
-// Among returns s with all the versions in series, and says which of them each recipient has.
-func (v Viewer) Among(s Status, series []*record.Record) Status {
+// Among returns s with all the versions of its package, which come oldest first, and says who has which.
+func (v Viewer) Among(s Status, versions []*record.Record) Status {
 	if s.Version == 0 {
 		return s
 	}
+	for _, r := range versions {
+		s.Versions = append(s.Versions, Edition{r.Number(), r.ID, standing(r)})
+	}
+	s.Signers = v.signers(versions)
+	lineless := make(map[identity.ID]Recipient, len(s.Signers))
+	for _, signer := range s.Signers {
+		lineless[signer.ID] = signer
+	}
+	signers := maps.Clone(lineless)
+	credit := func(line *Recipient) {
+		line.HasVersion, line.HasDelivery = signers[line.ID].HasVersion, signers[line.ID].HasDelivery
+		delete(lineless, line.ID)
+	}
 	s.Recipients = slices.Clone(s.Recipients)
-	for _, r := range series {
-		other := v.Status(r)
-		s.Versions = append(s.Versions, Edition{r.Number(), r.ID, other.Standing})
-		for _, house := range other.Recipients {
-			if house.State == record.Complete && !s.noteSigner(house, other, r.Number()) && !s.Partial {
-				house.HasVersion, house.HasDelivery = r.Number(), r.ID
-				s.Others = append(s.Others, house)
+	for i := range s.Recipients {
+		house := &s.Recipients[i]
+		house.Team = slices.Clone(house.Team)
+		credit(house)
+		for j := range house.Team {
+			member := &house.Team[j]
+			if credit(member); house.State == record.Waiting && member.Standing == record.Waiting && member.HasVersion > house.HasVersion {
+				house.ID, house.HasVersion, house.HasDelivery = member.ID, member.HasVersion, member.HasDelivery // any of them could stand for the team
 			}
-			for _, member := range house.Team { // a team's line has only its first signer's id
-				if member.State == record.Complete {
-					s.noteSigner(member, other, r.Number())
-				}
-			}
+		}
+		if len(house.Team) == 1 && series.CameByLink(versions, house.ID, house.Name) {
+			house.Owner = house.ID
+		}
+	}
+	for _, signer := range s.Signers {
+		if _, is := lineless[signer.ID]; is && !s.Partial {
+			s.Others = append(s.Others, signer)
 		}
 	}
 	return s
 }
 
-// noteSigner takes a receipt for a version that is later than any before, and reports whether s has a line for it.
-func (s *Status) noteSigner(signer Recipient, version Status, number int) (named bool) {
-	for _, lines := range [][]Recipient{s.Recipients, s.Others} {
-		for i := range lines {
-			if lines[i].isHouseOf(signer, !s.revokes(signer.ID) && !version.revokes(lines[i].ID)) {
-				lines[i].HasVersion, lines[i].HasDelivery, named = number, version.Delivery, true
-			}
+// signers returns a line for each key that has signed for one of the versions. No two of those that are revoked, and
+// no two of the rest, have the same name.
+func (v Viewer) signers(versions []*record.Record) (lines []Recipient) {
+	type label struct {
+		name    string
+		revoked bool
+	}
+	bearers := map[label]int{}
+	for _, signer := range series.Signers(versions) {
+		line := v.line(signer.Version, signer.Line)
+		line.State, line.Time, line.Percent = record.Complete, signer.Line.Time, 100
+		line.HasVersion, line.HasDelivery = signer.Version.Number(), signer.Version.ID
+		if line.Revoked = signer.Revoked; line.Revoked {
+			line.Standing = record.Revoked
+		}
+		if team := signer.Line.Team; team != "" {
+			line.Team = []Recipient{line}
+			line.Name = cmp.Or(series.House(signer.Version, signer.Line), team+" ("+cmp.Or(line.Name, line.Member, line.ID.Short())+")")
+		}
+		bearers[label{line.Name, line.Revoked}]++
+		lines = append(lines, line)
+	}
+	for i, line := range lines {
+		if line.Name != "" && bearers[label{line.Name, line.Revoked}] > 1 {
+			lines[i].Name += " (" + line.ID.Short() + ")"
 		}
 	}
-	return named
+	return lines
 }
 
-func (s Status) revokes(key identity.ID) bool {
-	return slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
-		return slices.ContainsFunc(append(slices.Clip(r.Team), r), func(one Recipient) bool { return one.Revoked && one.ID == key })
-	})
-}
-
-// isHouseOf reports whether a receipt for another version is r's too. A link or a team is known by the
-// sender's name for it if both keys are trusted: one that either version revokes may have been someone else.
-func (r Recipient) isHouseOf(signer Recipient, trusted bool) bool {
-	signed := func(line Recipient) bool { return line.ID == signer.ID }
-	if r.Team == nil && signed(r) || slices.ContainsFunc(r.Team, func(member Recipient) bool { return signed(member) && member.Revoked == r.Revoked }) {
-		return true
-	}
-	return (r.Link || r.Team != nil) && (signer.Link || signer.Team != nil) && r.Name == signer.Name && trusted && !r.Revoked && !signer.Revoked
-}
-
-// Having returns those for whom a version is the latest that they have signed for.
+// Having returns those of Signers for whom a version is the latest that they have signed for.
 func (s Status) Having(version delivery.ID) []Recipient {
-	return slices.DeleteFunc(slices.Concat(s.Recipients, s.Others), func(r Recipient) bool { return r.HasDelivery != version })
+	return slices.DeleteFunc(slices.Clone(s.Signers), func(r Recipient) bool { return r.HasDelivery != version })
 }

@@ -26,11 +26,26 @@ type Who struct {
 
 	LinkExpires    time.Duration // see [sender.LinkTerms]
 	LinkPassphrase bool
+	Browser        bool
+	BrowserPage    string
 }
 
 // LinkTerms returns those of who's links.
 func (who Who) LinkTerms() sender.LinkTerms {
-	return sender.LinkTerms{Expires: who.LinkExpires, Locked: who.LinkPassphrase}
+	terms := sender.LinkTerms{Expires: who.LinkExpires, Locked: who.LinkPassphrase, Page: who.BrowserPage}
+	if who.Browser && terms.Page == "" {
+		terms.Page = sender.NetworksPage
+	}
+	return terms
+}
+
+// WithLinkTerms undoes [Who.LinkTerms].
+func (who Who) WithLinkTerms(terms sender.LinkTerms) Who {
+	who.LinkExpires, who.LinkPassphrase, who.Browser = terms.Expires, terms.Locked, terms.Page != ""
+	if terms.Page != sender.NetworksPage {
+		who.BrowserPage = terms.Page
+	}
+	return who
 }
 
 // A Team is a house for which any one member signs.

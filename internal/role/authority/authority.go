@@ -4,6 +4,7 @@
 package authority
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -53,7 +55,7 @@ type Authority struct {
 // both in dir. It never replaces a key.
 func Init(dir string, n *network.Network) (*Authority, error) {
 	key := identity.NewKey()
-	n.ID = key.ID()
+	n.ID, n.Format = key.ID(), cmp.Or(n.Format, delivery.NewestFormat)
 	if err := n.Validate(); err != nil {
 		return nil, err
 	}

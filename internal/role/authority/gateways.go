@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -21,7 +22,7 @@ const unseenFile = "gateways.unseen"
 
 // noteUnseenGateways runs before newest is stored. Any command that asks the network may bring a later list.
 func (a *Authority) noteUnseenGateways(newest *network.Network) error {
-	if stored, err := ReadNetwork(filepath.Join(a.Dir, NetworkFile)); err == nil && slices.Equal(stored.Gateways(), newest.Gateways()) {
+	if stored, err := ReadNetwork(filepath.Join(a.Dir, NetworkFile)); err == nil && slices.Equal(stored.Gateways(), newest.Gateways()) && slices.Equal(stored.WebGateways(), newest.WebGateways()) {
 		return nil
 	}
 	return fault.Local.Wrap(disk.WriteFile(filepath.Join(a.Dir, unseenFile), nil, 0o644))
@@ -58,6 +59,22 @@ func (a *Authority) SetGateways(gateways []network.Gateway) error {
 	return a.SeeGateways()
 }
 
+// SetWeb is like [Authority.SetGateways], for the gateways that take browsers and the page's address.
+func (a *Authority) SetWeb(gateways []network.Gateway, page string) error {
+	n, known := a.Network, a.Network.SignedWeb()
+	if slices.Equal(gateways, n.WebGateways()) && page == n.Page() && (known == nil || known.Author.ID() == n.Root()) {
+		return nil
+	}
+	if err := cmp.Or(a.CheckRoot(), n.CheckWeb(gateways, page)); err != nil {
+		return err
+	}
+	unseen := a.GatewaysUnseen()
+	if err := n.TakeGateways(new(signed.Sign(a.Key, n.ID, n.NextWeb(gateways, page, a.Now().UnixMilli())))); err != nil || unseen {
+		return err
+	}
+	return a.SeeGateways() // the operator's own change is no news
+}
+
 // SwapGateways is [chain.SwapGateways], if the network can be reached.
 func (a *Authority) SwapGateways(ctx context.Context) chain.Swap {
 	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
@@ -86,6 +103,6 @@ func (a *Authority) RefreshToInvite(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	chain.LearnGateways(ctx, client, a.Network)
+	_ = chain.LearnGateways(ctx, client, a.Network) // the folder's list will do
 	return nil
 }

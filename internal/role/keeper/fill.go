@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/remote/lookup"
 )
 
@@ -22,19 +23,29 @@ func (k *Keeper) fillTime() time.Duration {
 func (k *Keeper) fill(ctx context.Context, d *duty) {
 	last := false
 	k.locked(func(now time.Time) { last, d.fillAt = !now.Before(d.fillBy), d.fillBy })
-	if k.copyFellows(ctx, d); !last {
+	if k.copyFrom(ctx, d, d.Fellows); !last {
 		return
 	}
-	complete := false
-	if k.locked(func(now time.Time) { complete = d.Complete(now) }); !complete && !k.Follower.Fresh() {
+	complete, blind := false, false
+	k.locked(func(now time.Time) { complete, blind, d.fillAt = d.Complete(now), d.Blind(), now.Add(k.policy.Probe/2) })
+	if !complete && !k.Follower.Fresh() {
+		if !blind { // the record nodes may only be slow, and a call to every relay would slow all further
+			return
+		}
 		k.askAll(ctx, d)
 	}
 	k.locked(d.MarkFilled)
 }
 
-// copyFellows takes all that the other keepers know.
-func (k *Keeper) copyFellows(ctx context.Context, d *duty) {
-	replies := k.askFellows(ctx, d, delivery.LotSet{})
+// second asks the working keepers about the holders that this one can't reach.
+func (k *Keeper) second(ctx context.Context, d *duty) {
+	holders := k.copyFrom(ctx, d, d.Workers)
+	k.locked(func(now time.Time) { d.Seconded(holders, now) })
+}
+
+// copyFrom takes all that some other keepers know, and returns the holders that each has named.
+func (k *Keeper) copyFrom(ctx context.Context, d *duty, whom func() []roster.Relay) [][]identity.ID {
+	replies := k.ask(ctx, d, whom, delivery.LotSet{})
 	holders := make([][]identity.ID, len(replies))
 	for i, reply := range replies {
 		k.relayed(d, reply.Records)
@@ -46,7 +57,7 @@ func (k *Keeper) copyFellows(ctx context.Context, d *duty) {
 			holders[i] = append(holders[i], m.Author.ID())
 		}
 	}
-	k.locked(func(now time.Time) { d.Seconded(holders, now) })
+	return holders
 }
 
 // askAll reports whether every relay on the roster has said what it holds.

@@ -11,7 +11,7 @@ func TestARoundOfShiftedPiecesFitsTheSpareRoom(t *testing.T) {
 	const pieceBytes, pieces = 1 << 20, 500
 	g := geometry.Geometry{PieceBytes: pieceBytes, ContentBytes: pieces * pieceBytes}
 	for spare, want := range map[int64]int{0: roundPieces(g), 100 * pieceBytes: 50, 1 << 40: pieces} {
-		a := &assembly{patching: &patching{transfer: &transfer{session: &session{geometry: g}}}, spare: spare, lacks: slices.Repeat([]lack{{shared: pieceBytes}}, pieces)}
+		a := &assembly{patching: &patching{transfer: &transfer{session: &session{geometry: g}}}, into: &site{spare: spare}, lacks: slices.Repeat([]lack{{shared: pieceBytes}}, pieces)}
 		most := 0
 		for a.nextRound() {
 			most = max(most, a.to-a.from)

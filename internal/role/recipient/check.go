@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/files/dest"
+	"baton/internal/files/objectstore"
 )
 
 // Check reports whether the file or folder at path holds exactly the bytes of a delivery that this user has
@@ -53,15 +55,33 @@ func (s *session) loadCollected(ctx context.Context) error {
 type inspection struct {
 	*transfer
 	path    string
-	view    *dest.View
+	view    inspected
 	differs differences
+}
+
+// inspected are the files or objects that a check reads.
+type inspected interface {
+	openContents
+	Conflicts([]dest.Difference) error
+	Extra(context.Context) ([]string, error)
+}
+
+func (c *inspection) inspect(ctx context.Context) (inspected, error) {
+	if c.Store != nil {
+		return c.Store.Inspect(ctx, c.path, c.Delivery, c.pkg.listing, listing.Selection{})
+	}
+	view, err := dest.Inspect(ctx, c.path, c.pkg.listing)
+	if err != nil {
+		return nil, suggestInner(err, filepath.Join(c.path, c.pkg.listing.Name))
+	}
+	return view, nil
 }
 
 func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event, err error) {
 	switch job.(type) {
 	case download.Prepare:
-		if c.view, err = dest.Inspect(ctx, c.path, c.pkg.listing); err != nil {
-			return nil, suggestInner(err, filepath.Join(c.path, c.pkg.listing.Name))
+		if c.view, err = c.inspect(ctx); err != nil {
+			return nil, err
 		}
 		c.useFiles(ctx, c.view)
 		return download.Plan{Check: true}, nil
@@ -74,6 +94,9 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 	c.pkg.sums.awaitTrail()
 	c.keepLock()
 	c.keepSums()
+	if objects, stored := c.view.(objectstore.View); stored {
+		objects.Verified()
+	}
 	return download.Ended{}, refuseExtra(ctx, c.view)
 }
 
@@ -98,7 +121,7 @@ func (c *inspection) checkBytes(ctx context.Context) (plan download.Plan, err er
 	}
 	defer marks.close()
 	m := newMeter(c.geometry, c.Progress, "checking", c.geometry.ContentBytes)
-	v := &verifier{transfer: c.transfer, marks: marks, has: p.whole, read: m.see, passed: m.pass}
+	v := &verifier{transfer: c.transfer, marks: marks, has: p.whole, read: m.seeRead, passed: m.pass}
 	// Every lot is whole here, so no piece is unproven unless another is wrong.
 	found, err := v.run(ctx)
 	if err == nil && !found.differ() {

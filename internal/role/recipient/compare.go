@@ -86,7 +86,7 @@ func (r *reception) compare(ctx context.Context) (plan download.Plan, err error)
 	p := r.pkg
 	_, total := p.bytes(p.wanted())
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
-	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, repairing: r.Consent.ReplacesAny()}
+	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.seeRead, passed: m.pass, repairing: r.Consent.ReplacesAny()}
 	found, err := v.run(ctx)
 	if err != nil {
 		return plan, err

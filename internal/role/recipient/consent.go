@@ -1,6 +1,8 @@
 package recipient
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -17,17 +19,13 @@ func (o Options) consentFor(l *listing.Listing) (dest.Consent, error) {
 	if len(o.ReplacePaths) == 0 {
 		return consent, nil
 	}
-	out, _, err := disk.Locate(o.Out)
+	meantBy, err := o.pathReader(l)
 	if err != nil {
-		return consent, fault.Local.Wrap(err)
-	}
-	entries := make(map[string]int, len(l.Entries))
-	for i := range l.Entries {
-		entries[filepath.Join(out, l.Path(i))] = i
+		return consent, err
 	}
 	named := make([]bool, len(l.Entries))
 	for _, path := range o.ReplacePaths {
-		meant := entriesAt(entries, path, out, filepath.Join(out, l.Name))
+		meant := meantBy(path)
 		if len(meant) != 1 {
 			problem := map[bool]string{true: "the package has nothing at \"%s\"", false: "\"%s\" can mean several files of the package"}[len(meant) == 0]
 			return consent, fault.WithHint(fault.Usage.Errorf(problem, printable.Text(path)), "give --replace the whole path, as the refusal shows it")
@@ -41,6 +39,40 @@ func (o Options) consentFor(l *listing.Listing) (dest.Consent, error) {
 		}
 	}
 	return consent, nil
+}
+
+// pathReader returns a function that gives the entries which a path of the user's can mean.
+func (o Options) pathReader(l *listing.Listing) (func(path string) []int, error) {
+	if o.Store != nil {
+		return func(path string) []int { return objectsAt(l, o.Out, path) }, nil
+	}
+	out, _, err := disk.Locate(o.Out)
+	if err != nil {
+		return nil, fault.Local.Wrap(err)
+	}
+	entries := make(map[string]int, len(l.Entries))
+	for i := range l.Entries {
+		entries[filepath.Join(out, l.Path(i))] = i
+	}
+	return func(path string) []int { return entriesAt(entries, path, out, filepath.Join(out, l.Name)) }, nil
+}
+
+// ErrLaterVersion is why a receive with [Options.NotBack] fails.
+var ErrLaterVersion = errors.New("that folder has received a later version")
+
+// refuseGoingBack goes by the home's notes. They may be out of date, which costs only a question.
+func (r *reception) refuseGoingBack() error {
+	if !r.NotBack || len(r.later) == 0 {
+		return nil
+	} else if _, err := os.Lstat(r.target()); err != nil {
+		return nil //nolint:nilerr // there is no copy to take back, or else the next step says what is wrong
+	}
+	for _, e := range r.later {
+		if e.Listing.Name == r.pkg.listing.Name && slices.ContainsFunc(slices.Concat(ReceivedInto(r.Home, e.ID), PartlyReceivedInto(r.Home, e.ID)), r.isOut) {
+			return r.errGoingBack(e, r.target())
+		}
+	}
+	return nil
 }
 
 // entriesAt returns the entries that a path leads to, from the working folder or from any of some others.

@@ -3,14 +3,17 @@ package recipient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/remote/census"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/holder"
 	"baton/internal/system/progress"
 )
@@ -20,6 +23,8 @@ type CustodyReport struct {
 	census.Report
 	Released  bool // it has ended, so nobody was asked
 	HandedOff bool
+	// SilentSince is set for a loss, if relays that may hold it have left the roster. It is when the last of them left.
+	SilentSince time.Time
 }
 
 // Custody asks a delivery's holders what they hold, and spot-checks each. It is
@@ -37,6 +42,18 @@ func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 // a window.
 func Verdict(ctx context.Context, opts Options, window *holder.Window) (CustodyReport, error) {
 	return takeCensus(ctx, opts, window, func(c *census.Census) census.Report { return c.Sample(ctx) })
+}
+
+// Glance is like [Verdict], by [census.Census.Glance], for one delivery in a list. While its keepers don't answer,
+// its verdict is unknown.
+func Glance(ctx context.Context, opts Options, window *holder.Window) (CustodyReport, error) {
+	return takeCensus(ctx, opts, window, func(c *census.Census) census.Report {
+		c.Patient = true
+		if report, ok := c.Glance(ctx); ok {
+			return report
+		}
+		return c.Sample(ctx)
+	})
 }
 
 func takeCensus(ctx context.Context, opts Options, window *holder.Window, take func(*census.Census) census.Report) (CustodyReport, error) {
@@ -66,7 +83,26 @@ func takeCensus(ctx context.Context, opts Options, window *holder.Window, take f
 	} else {
 		report = take(c)
 	}
-	return CustodyReport{report, s.released(), s.record.Certificate != nil}, context.Cause(ctx)
+	held, err := CustodyReport{Report: report, Released: s.released(), HandedOff: s.record.Certificate != nil}, context.Cause(ctx)
+	if report.Verdict == placement.Lost && held.HandedOff && !held.Released {
+		held.SilentSince = s.lastDeparture(ctx)
+	}
+	return held, err
+}
+
+// lastDeparture returns when a relay that may hold lots last left the roster, or zero if none is known to be away.
+// Repair may have given lots to any relay, so the first holders' departures would overstate the silence.
+func (s *session) lastDeparture(ctx context.Context) time.Time {
+	const patience = 2 * time.Second // a silent record node must not hold up the verdict for long
+	ctx, cancel := context.WithTimeout(ctx, patience+s.RoundTrip+s.queueTime())
+	defer cancel()
+	away, _ := follow.AskAbsencesWithin(ctx, s.Home.Network, s.Client, s.record.Holders)
+	for _, left := range slices.Backward(away.Latest) {
+		if at := time.UnixMilli(left.At); left.Within(s.record.Holders) && !at.Before(s.record.HandedOff.Add(-dateSlack)) {
+			return at
+		}
+	}
+	return time.Time{}
 }
 
 // releasedSince reads the record again, and reports whether the delivery is released by now.

@@ -14,7 +14,7 @@ import (
 const maxExtraShown = 20
 
 // refuseExtra keeps a check from seeming to vouch for a file that was put beside the others.
-func refuseExtra(ctx context.Context, view *dest.View) error {
+func refuseExtra(ctx context.Context, view inspected) error {
 	extra, err := view.Extra(ctx)
 	if err != nil || len(extra) == 0 {
 		return err
@@ -28,10 +28,21 @@ func (r *reception) nameExtra(ctx context.Context) []string {
 	if err != nil {
 		r.Progress.Warn("the folder may hold files that are not in the package: " + err.Error())
 	}
-	if len(extra) > 0 {
-		r.Progress.Warn("these are not in the package, and were left as they are:" + listExtra(extra))
-	}
+	r.warnOfExtra(extra)
 	return extra
+}
+
+func (s *session) warnOfExtra(extra []string) {
+	if len(extra) > 0 {
+		s.Progress.Warn("these are not in the package, and were left as they are:" + listExtra(extra))
+	}
+}
+
+// warnOfOldFiles names the folder of old files in a run that has no [Result] to name it.
+func (r *reception) warnOfOldFiles() {
+	if r.dest != nil && r.dest.OldFiles() != "" {
+		r.Progress.Warn(printable.Text(r.dest.OldFiles()) + ": " + dest.OldFilesKept)
+	}
 }
 
 func listExtra(extra []string) string {

@@ -135,8 +135,13 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 			}
 		})
 	}
+	var listed []download.Holder
 	if reach != download.Signers {
-		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
+		ask(&keepersErr, func() (holders lookup.Holders, err error) {
+			holders, err = f.askKeepers(ctx, relays, keeperTimeout)
+			listed = found(holders, relays, true).Holders
+			return holders, err
+		})
 	}
 	var released, allKnown bool
 	var silent, away []network.Peer
@@ -158,7 +163,7 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
-	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent)+len(away) > 0 || !allKnown, Silent: silent, Away: away}
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent)+len(away) > 0 || !allKnown, Silent: silent, Away: away, Listed: listed}
 }
 
 // complain tells the keepers that a holder refuses this download. It may run beside a search.

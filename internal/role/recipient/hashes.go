@@ -8,7 +8,6 @@ import (
 	"baton/internal/engine/download"
 	"baton/internal/files/dest"
 	"baton/internal/files/mhl"
-	"baton/internal/system/progress"
 )
 
 // A trail computes the hashes of a hash list from the pieces as they are verified. A file's hash needs its pieces
@@ -152,11 +151,16 @@ func (s *Sums) mayBeginAt(stripe int) bool {
 
 // Hashes returns the hashes for a hash list. s must come from a call with [Options.Hashed]. Hashes reads what is
 // still unhashed from the package at path, and fails if those bytes have changed since they were verified.
-func (s *Sums) Hashes(ctx context.Context, path string, tracker *progress.Tracker) (mhl.Hashes, error) {
-	view, err := dest.ViewOf(path, s.listing, s.only)
+func (s *Sums) Hashes(ctx context.Context, opts Options, path string) (_ mhl.Hashes, err error) {
+	var view openContents
+	if opts.Store != nil {
+		view, err = opts.Store.Inspect(ctx, path, opts.Delivery, s.listing, s.only)
+	} else {
+		view, err = dest.ViewOf(path, s.listing, s.only)
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	return s.trail.hasher.Finish(ctx, s.guard(view).ReadAt, tracker)
+	return s.trail.hasher.Finish(ctx, s.guard(view).ReadAt, opts.Progress)
 }

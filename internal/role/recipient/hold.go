@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
@@ -24,11 +25,45 @@ func holdCallsOf(home string) *semaphore.Weighted {
 	return calls.(*semaphore.Weighted)
 }
 
+// A holdKey is a delivery in a home.
+type holdKey struct {
+	home     string
+	delivery delivery.ID
+}
+
+// endedHolds has the leases that this process has kept for a receive to come. That receive ends them with its own.
+var endedHolds = struct {
+	sync.Mutex
+	leases map[holdKey][]statement.DownloadID
+}{leases: map[holdKey][]statement.DownloadID{}}
+
+// maxEndedHolds bounds those of one delivery. Time ends the others.
+const maxEndedHolds = 4
+
+// leaveHold leaves the lease of s, which signs no more, to the delivery's next receive.
+func leaveHold(s *session) {
+	endedHolds.Lock()
+	defer endedHolds.Unlock()
+	if key := (holdKey{s.Home.Dir, s.Delivery}); s.reported {
+		earlier := endedHolds.leases[key]
+		endedHolds.leases[key] = append(earlier[max(0, len(earlier)+1-maxEndedHolds):], s.download)
+	}
+}
+
+func takeEndedHolds(s *session) []statement.DownloadID {
+	endedHolds.Lock()
+	defer endedHolds.Unlock()
+	key := holdKey{s.Home.Dir, s.Delivery}
+	defer delete(endedHolds.leases, key)
+	return endedHolds.leases[key]
+}
+
 // Hold renews the lease of a receive that waits for its turn, as a running receive does, so that the data is not
 // deleted meanwhile. It runs until ctx ends. It fetches nothing and collects no key, and leaves any error for the
-// receive to report.
-func Hold(ctx context.Context, opts Options) {
-	h := &holding{session: plainSession(opts), began: time.Now()}
+// receive to report. paused says that the receive only waits for others, and is not held up by a fault.
+func Hold(ctx context.Context, opts Options, paused bool) {
+	h := &holding{session: plainSession(opts), began: time.Now(), paused: paused}
+	defer leaveHold(h.session)
 	renewal, calls := record.LeaseDuration(h.Home.Network)/3, holdCallsOf(h.Home.Dir)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && calls.Acquire(ctx, 1) == nil; {
 		switch err := h.renew(ctx); {
@@ -46,7 +81,8 @@ func Hold(ctx context.Context, opts Options) {
 // A holding is one call of [Hold].
 type holding struct {
 	*session
-	began time.Time
+	began  time.Time
+	paused bool
 }
 
 // renew renews the lease. For a short wait it signs nothing, unless the data's deletion is near, or would be once
@@ -59,11 +95,14 @@ func (h *holding) renew(ctx context.Context) (err error) {
 	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.deletionNear(ctx) {
 		return nil
 	}
+	if h.paused {
+		return h.signHold(ctx, h.download.PausedMark(), 0)
+	}
 	ago := time.Since(h.began)
 	if h.me.State == record.Receiving { // another receive may be advancing
 		ago = min(ago, max(h.clock.Now(ctx).Sub(h.me.Time), 0))
 	}
-	return h.signHold(ctx, ago)
+	return h.signHold(ctx, h.download.Mark(false), ago)
 }
 
 // agreed returns the record as a quorum has it. The session must be confirmed.
@@ -90,12 +129,12 @@ func (s *session) deletionNear(ctx context.Context) bool {
 
 // signHold renews the lease for a receive that has not advanced. If the user's state is a failure, it stays so,
 // with its date.
-func (s *session) signHold(ctx context.Context, ago time.Duration) error {
+func (s *session) signHold(ctx context.Context, mark digest.Hash, ago time.Duration) error {
 	step := min(s.me.Step, statement.ProgressSteps-1)
 	if s.me.State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	progress := s.progress(ctx, step, delivery.LotSet{}, ago)
+	progress := s.progress(ctx, step, mark, ago)
 	if s.me.State != record.Failed {
 		return s.Records.Write(ctx, s.Delivery, progress)
 	}
@@ -107,12 +146,9 @@ func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
 
 // holdAtOnce takes a lease before the download begins, if the data may be deleted by then.
-func (r *reception) holdAtOnce(ctx context.Context) {
+func (r *intake) holdAtOnce(ctx context.Context) {
 	for due := r.keptBriefly() || r.deletionNear(ctx); due; {
-		err := r.signHold(ctx, 0)
+		err := r.signHold(ctx, r.download.Mark(false), 0)
 		r.leased, due = err == nil, fault.Later.Has(err) && wait.Sleep(ctx, reportEvery) == nil
 	}
 }
-
-// lacksLease reports whether a download has ended before its lease was on record. The reporter must have stopped.
-func (r *reception) lacksLease() bool { return r.filling != nil && !r.leased }

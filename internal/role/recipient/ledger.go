@@ -22,14 +22,14 @@ const (
 // kill it is exact, and any error from a power cut is found when the kept pieces are checked. It is safe for
 // concurrent use.
 type ledger struct {
-	file *os.File
+	file ledgerFile
 	mu   sync.Mutex
 	data []byte
 }
 
 // newLedger takes over file. It keeps the file's contents if resume is set, and otherwise clears them.
 func newLedger(file *os.File, pieces int, resume bool) (*ledger, error) {
-	l := &ledger{file: file, data: make([]byte, bitsAt+(pieces+7)/8)}
+	l := &ledger{file: file, data: ledgerData(pieces)}
 	if _, err := io.ReadFull(file, l.data); err == nil && resume && l.data[0] == ledgerFormat {
 		return l, nil
 	}
@@ -40,6 +40,23 @@ func newLedger(file *os.File, pieces int, resume bool) (*ledger, error) {
 	}
 	return l, nil
 }
+
+type ledgerFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// blankLedger returns a ledger that lasts for one run, for a destination that knows by itself what it has kept.
+func blankLedger(pieces int) *ledger { return &ledger{file: noFile{}, data: ledgerData(pieces)} }
+
+func ledgerData(pieces int) []byte { return make([]byte, bitsAt+(pieces+7)/8) }
+
+type noFile struct{}
+
+func (noFile) ReadAt([]byte, int64) (int, error)      { return 0, io.EOF }
+func (noFile) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
+func (noFile) Close() error                           { return nil }
 
 func (l *ledger) close() { _ = l.file.Close() }
 

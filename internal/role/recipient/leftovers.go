@@ -23,9 +23,12 @@ func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
 		if dest.HalfMerged(folder) {
 			lines = append(lines, mixture(filepath.Dir(folder)))
 		}
-		if slices.Contains(dest.StoppedUpdates(filepath.Dir(folder)), folder) {
+		switch {
+		case slices.Contains(dest.StoppedUpdates(filepath.Dir(folder)), folder):
 			lines = append(lines, mixture(filepath.Dir(folder))+"; any `baton receive` into that folder finishes the update")
-		} else {
+		case slices.Contains(dest.UpdatesToFinish(filepath.Dir(folder)), folder):
+			lines = append(lines, "the hidden folder "+printable.Text(folder)+" may have files that an update has removed; any `baton receive` into the folder around it brings them out")
+		default:
 			lines = append(lines, "what had arrived is in the hidden folder "+printable.Text(folder)+", which can be deleted")
 		}
 	}
@@ -63,12 +66,25 @@ func (s *session) nameLeftovers(cause error) error {
 	return cause
 }
 
-// discardParts deletes what interrupted receives of parts have left beside the whole package.
-func (r *reception) discardParts() {
-	for _, folder := range placesOf(r.Home, r.Delivery).Folders() {
-		if folder == r.dest.PartialPath() || !r.isOut(filepath.Dir(folder)) {
+// discardOutdated deletes what interrupted receives have left beside the whole package: those of its parts, and those
+// of the earlier versions whose place it has taken. A stopped update or merge stays, since it may hold the user's files.
+func (r *reception) discardOutdated() {
+	r.discardBeside(r.Delivery, func(folder string) bool { return folder == r.dest.PartialPath() })
+	for _, e := range r.earlier {
+		if e.Listing.Name == r.pkg.listing.Name {
+			r.discardBeside(e.ID, func(folder string) bool {
+				return dest.HalfMerged(folder) || slices.Contains(dest.UpdatesToFinish(filepath.Dir(folder)), folder)
+			})
+		}
+	}
+}
+
+// discardBeside deletes a delivery's hidden folders in the destination, except those that are to stay.
+func (r *reception) discardBeside(id delivery.ID, stays func(folder string) bool) {
+	for _, folder := range placesOf(r.Home, id).Folders() {
+		if !r.isOut(filepath.Dir(folder)) {
 			continue
-		} else if _, err := os.Lstat(folder); err != nil {
+		} else if _, err := os.Lstat(folder); err != nil || stays(folder) {
 			continue
 		}
 		if err := dest.DiscardAt(folder); err != nil && !errors.Is(err, dest.ErrBusy) {

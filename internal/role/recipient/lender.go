@@ -62,8 +62,10 @@ func (s *session) lendersCensus(ctx context.Context, own *census.Census) (*censu
 	if err != nil {
 		return nil, err
 	}
-	config := own.Config
-	config.Finder, config.Terms, config.Signers, config.Only = lender.finder.lookup, lender.record.Placement(), nil, lots
-	config.Copies = own.Terms.Copies
-	return census.New(config), nil
+	return lender.borrowedCensus(own, lots), nil
+}
+
+// borrowedCensus is [session.lendersCensus], on the lender's session.
+func (s *session) borrowedCensus(own *census.Census, lots delivery.LotSet) *census.Census {
+	return own.OfLender(s.finder.lookup, s.record.Placement(), lots)
 }

@@ -148,6 +148,9 @@ func Rehearse(ctx context.Context, opts Options, trial Trial) error {
 	if isOneOfSeveral(trial.Lineage) && !known { // no file can be shown to be another version's
 		opts.Consent = opts.Consent.ForUpdate()
 	}
+	if opts.Store != nil {
+		return tryStore(ctx, opts, list, only)
+	}
 	err = dest.Try(ctx, opts.Out, list, dest.Options{Tag: opts.Delivery.String(), Consent: opts.Consent, Only: only})
 	if way, is := errors.AsType[*dest.InTheWay](err); is && opts.Consent.Update && !way.Blocked {
 		return fault.WithHint(err, "this home has received no earlier version: receive into another folder, or give up each file with --replace PATH")

@@ -31,7 +31,7 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 // keepLock computes the delivery's [opening.Lock], unless that is done already, and saves it in the background.
 // Only a later `proof --with-files` needs it. Every piece must be verified by now.
 func (t *transfer) keepLock() {
-	if t.locked || !t.pkg.only.All() {
+	if t.locked || !t.pkg.only.All() || t.pkg.sums.recalled {
 		return
 	}
 	t.locked = true
@@ -150,7 +150,7 @@ func matchFiles(ctx context.Context, r *record.Record, o *opening.Opening, path 
 func (t *transfer) checkRoots(ctx context.Context, view *dest.View) error {
 	g := t.geometry
 	m := newMeter(g, t.Progress, "checking the files", g.ContentBytes)
-	v := &verifier{transfer: t, has: func(int) bool { return true }, read: m.see}
+	v := &verifier{transfer: t, has: func(int) bool { return true }, read: m.seeRead}
 	var wrong []dest.Difference
 	for stripe := range g.Stripes() {
 		from := g.FirstRow(stripe) * g.Data

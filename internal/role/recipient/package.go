@@ -8,13 +8,12 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
 	"baton/internal/core/patch"
+	"baton/internal/files/endpoint"
 	"baton/internal/home/memo"
 )
 
-// contents are a package's bytes on disk.
-type contents interface {
-	ReadAt(p []byte, off int64) error
-}
+// contents are a package's bytes.
+type contents = endpoint.Reader
 
 // A knownPackage is a package, as far as it is known. It turns pieces into plaintext and, since encryption is
 // repeatable, plaintext back into the sender's pieces.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 )
 
@@ -25,7 +24,7 @@ type tally struct {
 // A motion is a snapshot of the progress counters. Two motions differ if the work has advanced between them.
 type motion struct{ activity, done int64 }
 
-func (r *reception) motion() motion { return motion{r.activity.Load(), r.Progress.Snapshot().Done} }
+func (r *intake) motion() motion { return motion{r.activity.Load(), r.Progress.Snapshot().Done} }
 
 // report signs progress until ctx ends: as the download begins, at each step, and again while a long step
 // advances, in whatever phase. That renews the lease, which keeps the data from being deleted, and shows that the
@@ -35,7 +34,7 @@ func (r *reception) motion() motion { return motion{r.activity.Load(), r.Progres
 // reached too few nodes to be read. The lease is also renewed while the receive waits for a holder, which may only
 // be resting, or for another program's lock on the destination. Such a renewal keeps the date of the last advance,
 // and so shows as a stall.
-func (r *reception) report(ctx context.Context) {
+func (r *intake) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return
 	}
@@ -65,18 +64,14 @@ func (r *reception) report(ctx context.Context) {
 		if !due {
 			continue
 		}
-		var verified delivery.LotSet
-		if t != nil {
-			verified = t.meter.lots()
-		}
-		if signedAt, signedBytes, signedFor = time.Now(), bytes, now; r.signProgress(ctx, last, verified, time.Since(movedAt)) != nil {
+		if signedAt, signedBytes, signedFor = time.Now(), bytes, now; r.signProgress(ctx, last, time.Since(movedAt)) != nil {
 			signedAt = signedAt.Add(-renewal * 9 / 10) // it is tried again soon
 		}
 	}
 }
 
 // awaitLook waits for a pause, or until the download begins. It returns false if ctx has ended.
-func (r *reception) awaitLook(ctx context.Context, pause time.Duration) bool {
+func (r *intake) awaitLook(ctx context.Context, pause time.Duration) bool {
 	select {
 	case <-ctx.Done():
 	case <-r.begun:

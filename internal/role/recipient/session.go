@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -14,9 +15,10 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
-	"baton/internal/files/dest"
+	"baton/internal/core/statement"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
@@ -30,6 +32,9 @@ type session struct {
 	relays *transport.Client // authenticates with the key named, unless the sender is withdrawn
 	looks  bool              // it saves no contents and signs nothing, so a deputy may run it
 	clock  *follow.Clock     // dates its statements
+
+	download statement.DownloadID // names its lease
+	reported bool                 // it has tried to take that lease
 
 	// Set by load.
 	record   *record.Record
@@ -50,7 +55,9 @@ func plainSession(opts Options) *session {
 	if opts.Records == nil {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
 	}
-	return &session{Options: opts, named: opts.Home.Key, relays: opts.Client, clock: &follow.Clock{Network: opts.Home.Network, Client: opts.Client}}
+	s := &session{Options: opts, named: opts.Home.Key, relays: opts.Client, clock: &follow.Clock{Network: opts.Home.Network, Client: opts.Client}}
+	rand.Read(s.download[:])
+	return s
 }
 
 // newSession starts fetching the roster. The caller must close the session.
@@ -81,10 +88,13 @@ func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 
 // localWork is [session.localPhase] within the present phase.
 func (s *session) localWork(ctx context.Context) (done func()) {
+	if s.offDisk() { // no drive speaks for it
+		return func() {}
+	}
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
-		for disk := (dest.Pulse{Dir: s.Out}); wait.Sleep(ctx, reportEvery) == nil; {
-			if disk.Beats() && s.Progress.Snapshot().Waiting == "" {
+		for drive := (disk.Pulse{Dir: s.Out}); wait.Sleep(ctx, reportEvery) == nil; {
+			if drive.Beats() && s.Progress.Snapshot().Waiting == "" {
 				s.activity.Add(1)
 				s.Progress.Advance(0)
 			}

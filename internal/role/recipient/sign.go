@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"baton/internal/core/crypt"
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/merkle"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -48,23 +46,46 @@ func (s *session) stepOf(bytes int64) int {
 	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
 }
 
-// signProgress puts a progress statement on record. For a user who has signed already it gives the last step,
-// which the record shows as a second fetch.
-func (r *reception) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
-	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
-		step = statement.ProgressSteps
-	}
-	r.stepped = true
-	err := r.Records.Write(ctx, r.Delivery, r.progress(ctx, step, verified, ago))
+// signProgress puts a report of the running download on record.
+func (r *intake) signProgress(ctx context.Context, step int, ago time.Duration) error {
+	r.stepped, r.lastStep = true, step
+	err := r.Records.Write(ctx, r.Delivery, r.progress(ctx, r.shownStep(step), r.download.Mark(false), ago))
 	r.leased = r.leased || err == nil
 	return err
 }
 
+// shownStep gives the last step for a user who has signed already, which the record shows as a second fetch.
+func (r *intake) shownStep(step int) int {
+	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
+		return statement.ProgressSteps
+	}
+	return step
+}
+
+// lastReports returns the statements that end the download's lease, and the lease under which it has waited for its
+// turn. There are none if it has fetched nothing and taken no lease. The reporter must have stopped.
+func (r *intake) lastReports(ctx context.Context, step int) (reports []signed.Message) {
+	downloads := takeEndedHolds(r.session)
+	if r.reported || r.filling != nil || step > r.me.Step {
+		downloads = append(downloads, r.download)
+	}
+	for _, download := range downloads {
+		reports = append(reports, r.progress(ctx, r.shownStep(max(step, r.lastStep)), download.Mark(true), 0))
+	}
+	return reports
+}
+
 // signLastProgress ends a download that gives no receipt. The files are there, so a failure is only a warning.
-func (r *reception) signLastProgress(ctx context.Context, step int) {
+func (r *intake) signLastProgress(ctx context.Context, step int) {
 	ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
 	defer cancel()
-	if err := r.signProgress(ctx, step, delivery.LotSet{}, 0); err != nil {
+	if reports := r.lastReports(ctx, step); len(reports) > 0 {
+		r.warnUnrecorded(r.Records.Write(ctx, r.Delivery, reports...))
+	}
+}
+
+func (r *intake) warnUnrecorded(err error) {
+	if err != nil {
 		r.Progress.Warn("how much you have received is not on record: " + err.Error())
 	}
 }
@@ -80,11 +101,9 @@ func (s *session) lastSeen() record.Recipient {
 
 // progress signs a progress statement. The statement is dated when the work last advanced, and ago says how long ago
 // that was.
-func (s *session) progress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) signed.Message {
-	return sign(s, statement.Progress{
-		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
-		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
-	})
+func (s *session) progress(ctx context.Context, step int, mark digest.Hash, ago time.Duration) signed.Message {
+	s.reported = true
+	return sign(s, statement.Progress{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step, Mark: mark})
 }
 
 // reportPart signs for the share of the package that this part and earlier ones have left
@@ -99,10 +118,21 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 		}
 		off += entry.Size
 	}
-	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed || r.lacksLease() {
-		r.signLastProgress(ctx, step)
+	return r.reportShare(ctx, bytes, err == nil && !slices.Contains(present, false))
+}
+
+// reportShare signs for so many bytes of the package, and returns looksWhole.
+func (r *intake) reportShare(ctx context.Context, bytes int64, looksWhole bool) bool {
+	if looksWhole { // the check of the whole goes on under this lease
+		ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
+		defer cancel()
+		r.warnUnrecorded(r.signProgress(ctx, r.stepOf(bytes), 0))
+		leaveHold(r.session)
+		return true
 	}
-	return err == nil && !slices.Contains(present, false)
+	r.reported = r.reported || r.me.State == record.Failed // which a report outdates
+	r.signLastProgress(ctx, r.stepOf(bytes))
+	return false
 }
 
 func (s *session) nextSeq() int {
@@ -110,17 +140,13 @@ func (s *session) nextSeq() int {
 	return s.me.NextSeq - 1
 }
 
-// complete puts the receipt on record, unless it is there. A lease that is still missing goes in the same write, since
-// the receipt may release the data.
-func (r *reception) complete(ctx context.Context) error {
+// complete puts the receipt on record, unless it is there. The end of the lease goes in the same write.
+func (r *intake) complete(ctx context.Context) error {
 	if r.me.State == record.Complete {
 		return nil
 	}
 	r.Progress.Phase(signing, 0)
-	var statements []signed.Message
-	if r.lacksLease() {
-		statements = append(statements, r.progress(ctx, r.me.Step, delivery.LotSet{}, 0))
-	}
+	statements := r.lastReports(ctx, r.me.Step)
 	receipt := statement.Complete{Delivery: r.Delivery, Root: r.record.Seal.Root}
 	if r.record.Admitted.Format == statement.Format1 {
 		receipt.Time = r.clock.Now(ctx).UnixMilli()

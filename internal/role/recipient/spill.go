@@ -81,3 +81,46 @@ func (b *spillFile) close() {
 		_, _ = b.file.Close(), os.Remove(b.path) // a leftover file is deleted with the partial data
 	}
 }
+
+// A spill holds the pieces of which only some bytes have come.
+type spill interface {
+	write(index int, data []byte, off int64) error
+	read(index int, plain []byte) error
+	free(index int)
+	close()
+}
+
+// A memorySpill is the spill of a destination that has no disk. Its horizon bounds the pieces that wait.
+type memorySpill struct {
+	rooms  sync.Pool
+	pieces sync.Map // by index
+}
+
+func newMemorySpill(pieceBytes int) *memorySpill {
+	return &memorySpill{rooms: sync.Pool{New: func() any { return new(make([]byte, pieceBytes)) }}}
+}
+
+func (m *memorySpill) write(index int, data []byte, off int64) error {
+	fresh := m.rooms.Get()
+	room, had := m.pieces.LoadOrStore(index, fresh)
+	if had {
+		m.rooms.Put(fresh)
+	}
+	copy((*room.(*[]byte))[off:], data)
+	return nil
+}
+
+func (m *memorySpill) read(index int, plain []byte) error {
+	if room, has := m.pieces.Load(index); has {
+		copy(plain, *room.(*[]byte))
+	}
+	return nil
+}
+
+func (m *memorySpill) free(index int) {
+	if room, had := m.pieces.LoadAndDelete(index); had {
+		m.rooms.Put(room)
+	}
+}
+
+func (m *memorySpill) close() { m.pieces.Clear() }

@@ -87,7 +87,7 @@ func TestAHashListReadsOnlyThePiecesThatCameEarly(t *testing.T) {
 			sums.pass(index, plain, sums.note(index, plain), disk)
 		}
 		sums.awaitTrail()
-		hashes, err := sums.Hashes(t.Context(), t.TempDir(), progress.New(nil)) // there is nothing to read there
+		hashes, err := sums.Hashes(t.Context(), Options{Progress: progress.New(nil)}, t.TempDir()) // there is nothing to read there
 		check(t, err)
 		if want := []uint64{xxhash.Sum64String("aaaaaa"), xxhash.Sum64String("bbb"), xxhash.Sum64String("cc")}; !slices.Equal(hashes[1:], want) || disk.reads.Load() != early {
 			t.Errorf("the order %v gives %x after %d reads, want %x after %d", order, hashes[1:], disk.reads.Load(), want, early)

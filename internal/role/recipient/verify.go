@@ -16,11 +16,11 @@ import (
 type verifier struct {
 	*transfer
 	marks     marks
-	has       func(index int) bool // the pieces of the contents to check
-	read      func(index int)      // is told of each as it is read back
-	passed    func(index int)      // is told of each that has passed
-	repairing bool                 // a piece that the disk has lost is wrong, and no error
-	ledger    *ledger              // has the witnesses, if some of the pieces are not whole
+	has       func(index int) bool              // the pieces of the contents to check
+	read      func(index int, hash digest.Hash) // is told of each as it is read back
+	passed    func(index int)                   // is told of each that has passed
+	repairing bool                              // a piece that the disk has lost is wrong, and no error
+	ledger    *ledger                           // has the witnesses, if some of the pieces are not whole
 
 	mu sync.Mutex
 	findings
@@ -101,7 +101,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 		}
 		if v.wants(index) {
 			v.activity.Add(1)
-			v.read(index)
+			v.read(index, pieces[index-from].hash)
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package recordnode
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,7 +25,10 @@ const leastHold = 3 * time.Second
 func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRequest) (wire.Votes, error) {
 	id := delivery.ID(request.Offer.Hash())
 	offer, invite, err := record.OpenOffer(n.net, request.Offer)
-	if err := cmp.Or(err, signed.CheckKnown(request.Offer)); err != nil {
+	if err == nil {
+		err = signed.CheckTaken(request.Offer, offer)
+	}
+	if err != nil {
 		return wire.Votes{}, err
 	}
 	if request.Offer.Author.ID() != from {
@@ -39,7 +43,9 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 	case rs.Set.Len() > 0:
 		err = n.heartbeat(ctx, rs.Set.Record(), invite)
 	case offer.Format == statement.Format1:
-		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
+		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes a newer one")
+	case offer.Format > n.now().Offers():
+		err = wire.Forbidden.Refuse(fmt.Sprintf("this network's operator has not turned on format %d", offer.Format))
 	default:
 		if err = n.store.checkNewUse(id, offer, from); err == nil {
 			err = n.claim(ctx, offer.Member.Payer(), invite.Member)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"baton/internal/core/fault"
 	"baton/internal/system/disk"
@@ -24,30 +25,55 @@ const checkedBytes = 256 << 20
 
 var errDamaged = errors.New("the file is damaged")
 
+// isInUse reports whether err says that another process has the database open.
+func isInUse(err error) bool { return errors.Is(err, bolterrors.ErrTimeout) }
+
+// A database is an open store, with the handle through which bbolt writes it.
+type database struct {
+	*bolt.DB
+	file      *os.File
+	pageBytes int
+}
+
+// lastCommit returns the number of the latest commit, or -1 if it can't be read.
+func (db database) lastCommit() int {
+	commit := -1
+	_ = db.View(func(tx *bolt.Tx) error { commit = tx.ID(); return nil })
+	return commit
+}
+
 func storeFailure(path string, err error) error {
+	if isInUse(err) {
+		return fault.WithHint(fault.Local.Errorf("%s is in use by another process", path), "this node, or a copy of it, is running already; leave the file where it is")
+	}
 	return fault.WithHint(fault.Local.Errorf("%s: %w", path, err), damagedHint)
 }
 
 // openDatabase opens the store as it is on the device, bypassing the page cache. After a failed commit the cache
 // may hold a newer state. A power cut would undo that state, and its next commit would overwrite pages that the
 // device's state still needs.
-func openDatabase(path string) (db *bolt.DB, err error) {
+func openDatabase(path string) (db database, err error) {
 	if err := disk.UncachePath(path); err != nil {
-		return nil, err
+		return db, err
+	}
+	open := func(name string, flag int, perm fs.FileMode) (_ *os.File, err error) {
+		db.file, err = os.OpenFile(name, flag, perm)
+		return db.file, err
 	}
 	err = guard(func() (err error) {
 		if err := checkPages(path); err != nil {
 			return err
 		}
-		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+		db.DB, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType, OpenFile: open})
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return db, err
 	}
+	db.pageBytes = db.Info().PageSize
 	// The last commit may have got no further than the drive's own cache.
 	if err := db.Sync(); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return db, errors.Join(err, db.Close())
 	}
 	return db, nil
 }
@@ -125,12 +151,13 @@ func checkDatabase(db *bolt.DB) error {
 // transact commits what change does, or else leaves the store as it is on the device. The caller holds s.syncing
 // for writing.
 func (s *store) transact(change func(*bolt.Tx) error) error {
-	var id int
+	var before int
 	var changeErr error
 	s.touched.reset()
 	err := guard(func() error {
+		before = s.db.lastCommit()
 		return s.db.Update(func(tx *bolt.Tx) error {
-			id, changeErr = tx.ID(), change(tx)
+			changeErr = change(tx)
 			return changeErr
 		})
 	})
@@ -141,19 +168,24 @@ func (s *store) transact(change func(*bolt.Tx) error) error {
 	} else if err == nil || changeErr != nil {
 		return err
 	}
-	path := s.db.Path()
 	_ = s.db.Close() // the commit's error says more
-	db, openErr := openDatabase(path)
-	if openErr != nil {
-		s.broken = fault.WithHint(fault.Local.Errorf("write %s: %w; open it again: %w", path, err, openErr), "mend the disk, and start the node again")
-		return s.broken
-	}
-	s.db = db
-	s.opened.Store(db)
-	return db.View(func(tx *bolt.Tx) error {
-		if tx.ID() == id { // the commit has reached the device after all
+	db, openErr := openDatabase(s.path)
+	if openErr == nil {
+		s.use(db)
+		switch db.lastCommit() {
+		case before:
+			return err
+		case before + 1: // the commit has reached the device after all
 			return nil
 		}
-		return err
-	})
+		openErr = disk.ErrReplaced
+	}
+	s.broken = fault.WithHint(fault.Local.Errorf("write %s: %w; open it again: %w", s.path, err, openErr), "mend the disk, and start the node again")
+	return s.broken
+}
+
+// use makes db the store's database.
+func (s *store) use(db database) {
+	s.db = db
+	s.opened.Store(db.DB)
 }

@@ -97,8 +97,10 @@ func (n *node) depute(ctx context.Context, from identity.ID, m signed.Message) (
 		if err != nil {
 			return err
 		}
-		known := slices.ContainsFunc(all, func(old record.Deputation) bool { return old.Deputy == d.Deputy })
-		if !known && !d.Voids() && len(all) >= record.MaxDeputations {
+		at := slices.IndexFunc(all, func(old record.Deputation) bool { return old.Deputy == d.Deputy })
+		if at >= 0 && all[at].Unsettled() && !d.Removed && d.Outranks(all[at]) {
+			return wire.Conflict.Refuse("her removal has not ended: run `baton deputy remove` again first")
+		} else if at < 0 && !d.Voids() && len(all) >= record.MaxDeputations {
 			return wire.Conflict.Refuse(fmt.Sprintf("a member names at most %d deputies, counting those who are removed", record.MaxDeputations))
 		}
 		return t.depute(d)
@@ -153,27 +155,38 @@ func (s *store) isFormerDeputy(set *record.Set, user identity.ID) (bool, error) 
 	return query(s, func(tx *bolt.Tx) (bool, error) { return isFormerDeputy(tx, set, user), nil })
 }
 
-// dismissed returns a test for the deputies whose removal is settled, or whose cancellation is dead, for [record.ReplicaState.SetAside].
+// dismissed returns a test for the deputies who can no longer cancel set's delivery, for [record.ReplicaState.SetAside].
 func dismissed(tx *bolt.Tx, set *record.Set) func(identity.ID) bool {
-	return func(deputy identity.ID) bool {
-		d, _ := deputationIn(tx, record.DeputationKey(set.Admitted().Sender, deputy))
-		return d != nil && d.Removed && d.Settled || cancelIsDead(tx, set, deputy)
+	return func(id identity.ID) bool {
+		deputy, appointed := set.Deputy(id)
+		if !appointed {
+			return false
+		}
+		sender := set.Admitted().Sender
+		d, _ := deputationIn(tx, record.DeputationKey(sender, id))
+		mark := record.DeputationKey(sender, record.DeadCancel(id, set.ID()))
+		return d != nil && d.EndedCancel(deputy.Since) || get(tx, deputationsBucket, mark[:]) != nil
 	}
 }
 
-// cancelIsDead reports whether set's sender has removed [record.DeadCancel].
-func cancelIsDead(tx *bolt.Tx, set *record.Set, deputy identity.ID) bool {
-	key := record.DeputationKey(set.Admitted().Sender, record.DeadCancel(deputy, set.ID()))
-	return get(tx, deputationsBucket, key[:]) != nil
+// waived is [dismissed] for a vote on proposals. The sender must be able to outrank a removed deputy's edits before the
+// removal can be settled. So it is left to the sender's read whether her cancellation stands in the way of those.
+func waived(tx *bolt.Tx, set *record.Set, proposals []signed.Message) func(identity.ID) bool {
+	return func(id identity.ID) bool { // set is empty if the request brings the offer, and then this is not called
+		sender := set.Admitted().Sender
+		other := func(m signed.Message) bool { return !record.IsEdit(m.Kind) || m.Author.ID() != sender }
+		d, _ := deputationIn(tx, record.DeputationKey(sender, id))
+		return d != nil && d.Removed && len(proposals) > 0 && !slices.ContainsFunc(proposals, other) || dismissed(tx, set)(id)
+	}
 }
 
-// withoutDismissed returns rs without the cancellations that can no longer get a quorum. It is not for storing.
-func (s *store) withoutDismissed(rs record.ReplicaState) (record.ReplicaState, error) {
+// withoutDismissed returns rs without the cancellations that are [waived] for proposals. It is not for storing.
+func (s *store) withoutDismissed(rs record.ReplicaState, proposals ...signed.Message) (record.ReplicaState, error) {
 	if !rs.Cancelling() { // so that nobody else waits for a commit
 		return rs, nil
 	}
 	return query(s, func(tx *bolt.Tx) (record.ReplicaState, error) {
-		rs, _ := rs.SetAside(dismissed(tx, rs.Set))
+		rs, _ := rs.SetAside(waived(tx, rs.Set, proposals))
 		return rs, nil
 	})
 }
@@ -205,16 +218,13 @@ func (s *store) checkDeputysKey(r *record.Record, reader identity.ID, hash diges
 }
 
 // checkDeputies refuses the proposals of a former deputy. It runs in the commit of the vote, so a removal comes
-// wholly before it or after it. Only the sender may still submit her proposals, as earlier programs do to
-// settle what she had begun.
-func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signed.Message) error {
-	former := func(m signed.Message) bool { return isFormerDeputy(t.tx, set, m.Author.ID()) }
-	if from != set.Admitted().Sender && slices.ContainsFunc(proposals, former) {
-		return errNoDeputy
-	}
+// wholly before it or after it.
+func (t *txn) checkDeputies(set *record.Set, proposals []signed.Message) error {
 	for _, m := range proposals {
-		if m.Kind == (statement.Cancellation{}).Kind() && cancelIsDead(t.tx, set, m.Author.ID()) {
-			return wire.Forbidden.Refuse("an earlier removal as a deputy has overruled your cancel of this delivery, so only its sender can cancel it")
+		if isFormerDeputy(t.tx, set, m.Author.ID()) {
+			return errNoDeputy
+		} else if m.Kind == (statement.Cancellation{}).Kind() && dismissed(t.tx, set)(m.Author.ID()) {
+			return wire.Forbidden.Refuse("you have been removed as a deputy since you were appointed to this delivery, so only its sender can cancel it")
 		}
 	}
 	return nil

@@ -2,12 +2,13 @@ package recordnode
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -31,7 +32,9 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 			check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: at, Removed: removed, Member: n.alice.Membership}))
 			time.Sleep(time.Second) // for the node that is not in the quorum
 		}
-		check(t, n.as(dora).Join(t.Context(), dora.Membership))
+		for _, m := range []*recordtest.Member{n.alice, n.bob, dora} {
+			n.joinEverywhere(m)
+		}
 		time.Sleep(time.Second)
 		depute(1, false)
 		check(t, n.propose(d, d.Appoint(dora)))
@@ -46,10 +49,18 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		})
 
 		restore := n.snapshot(0)
-		depute(2, true)
-		editor := n.editor()
-		editor.Progress = progress.New(func(warning string) { t.Log(warning) })
-		check(t, editor.Settle(t.Context(), d.ID, dora.ID()))
+		begun := n.undecided(n.removeDeputy(dora))
+		if len(begun) != 3 || inEffect(n.read(d)) != want {
+			t.Fatalf("the removal names %+v, and leaves %s", begun, inEffect(n.read(d)))
+		}
+		for _, edit := range begun {
+			check(t, n.decide(d.ID, edit.Decisions[0]))
+		}
+		check(t, n.removeDeputy(dora))
+		if r := n.read(d); r.Expires != 0 || r.Keep != keep.Keep || len(r.Recipients) != 1 || r.Recipients[0].Revoked {
+			t.Errorf("the first decisions have changed\n%s to\n%s", want, inEffect(r))
+		}
+		want = inEffect(n.read(d))
 		for i, arrive := range saved {
 			if arrive(); inEffect(n.read(d)) != want {
 				t.Errorf("her edit %d has changed\n%s to\n%s", i, want, inEffect(n.read(d)))
@@ -79,6 +90,7 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtest.Member, remove func() error) {
 	d, dora := n.handOff(keep, n.bob), n.User("dora", 0)
 	n.joinEverywhere(n.alice)
+	n.joinEverywhere(n.bob)
 	n.joinEverywhere(dora)
 	check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 1, Member: n.alice.Membership}))
 	time.Sleep(time.Second)
@@ -107,6 +119,42 @@ func (n *testNet) removeDeputy(deputy *recordtest.Member) error {
 	return err
 }
 
+// undecided returns the edits for which a removal waits.
+func (n *testNet) undecided(err error) []account.BegunEdit {
+	n.t.Helper()
+	undecided, is := errors.AsType[*account.UndecidedError](err)
+	if !is {
+		n.t.Fatal("the removal gives ", err)
+	}
+	return undecided.Edits
+}
+
+// decide makes a decision as its command does.
+func (n *testNet) decide(id delivery.ID, d account.Decision) (err error) {
+	alice := n.alicesAccount()
+	defer alice.Close()
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	switch d.Edit {
+	case record.Adding:
+		_, err = alice.Add(ctx, id, d.Who)
+	case record.Revoking:
+		err = alice.Revoke(ctx, id, d.Who)
+	case record.Expiring:
+		err = alice.Editor().SetTerms(ctx, id, d.Expires, d.Keep)
+	case record.Cancelling:
+		err = alice.Editor().Cancel(ctx, id)
+	}
+	return err
+}
+
+func (n *testNet) nameAgain(deputy *recordtest.Member) error {
+	alice := n.alicesAccount()
+	defer alice.Close()
+	_, err := alice.AddDeputy(n.t.Context(), deputy.ID().String())
+	return err
+}
+
 func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
@@ -116,14 +164,13 @@ func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
 		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.Revoke(n.bob) }))
 		n.stop(1)
 		n.lieAbout(d)
-		if err := remove(); err == nil || !strings.Contains(err.Error(), "one that she had begun") {
-			t.Fatalf("the removal in a split vote: %v", err)
-		}
+		n.undecided(remove())
 		n.start(1)
+		check(t, n.decide(d.ID, n.undecided(remove())[0].Decisions[0]))
 		check(t, remove())
 		arrive()
 		if bob, _ := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Line(n.bob.ID()); bob.Revoked {
-			t.Errorf("the rerun has not overruled her edit: %+v", bob)
+			t.Errorf("the decision has not outranked her edit: %+v", bob)
 		}
 	})
 }
@@ -148,6 +195,7 @@ func (n *testNet) lieAbout(d *recordtest.Delivery, begun ...signed.Message) {
 	n.impersonate(0, func(mux *http.ServeMux) {
 		n.mountOpponent(mux, d, begun)
 		transport.Handle(mux, wire.RecordDepute, func(context.Context, identity.ID, signed.Message) (wire.None, error) { return wire.None{}, nil })
+		transport.Handle(mux, wire.RecordDeputations, func(context.Context, identity.ID, identity.ID) (codec.List[signed.Message], error) { return nil, nil })
 		passOn(n, mux, wire.RecordList)
 		passOn(n, mux, wire.RecordKey)
 	})
@@ -160,7 +208,7 @@ func passOn[Request, Reply any](n *testNet, mux *http.ServeMux, c wire.Call[Requ
 	})
 }
 
-func TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
+func TestAStoppedCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
@@ -169,7 +217,7 @@ func TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
 		must(call(n, dora.Key, 0, wire.RecordVote, cancel))(t)
 		check(t, remove())
 		time.Sleep(time.Second)
-		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Second).UnixMilli(), Member: n.alice.Membership}))
+		check(t, n.nameAgain(dora))
 		for i := range n.nodes {
 			n.stop(i)
 			n.start(i)

@@ -119,7 +119,7 @@ func (t *txn) putReplicaState(id delivery.ID, o derived) {
 		rs.Unwanted = rs.Unwanted || t.retracted(rs.Set.Admitted())
 	}
 	if o.Release != nil {
-		rs.PreVotes = nil
+		rs.PreVotes, rs.Leases = nil, nil
 	}
 	t.after[id] = rs
 	t.put(notesBucket, id[:], codec.Encode(rs.Notes))

@@ -29,6 +29,7 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 		}
 		l := newLines(timeout, is(peerKey), is(relayKey), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "busy"}, []string{"step"}))
 		var crowded atomic.Bool
+		var crowdsClass atomic.Value
 		fillLines := func() { // just ahead of a caller
 			if !crowded.Load() {
 				return
@@ -36,8 +37,11 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 			time.Sleep(time.Second)
 			for i := range byte(crowd) {
 				source := netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, i}), 32)
+				if l.relaySources.Remove(source); crowdsClass.Load() == ofRelays {
+					l.relaySources.Add(source, struct{}{})
+				}
 				go func() { _ = l.greet(t.Context(), source) }()
-				go func() { _, _ = l.calls.Wait(t.Context(), source.String(), "") }()
+				go func() { _, _ = l.calls.Wait(t.Context(), crowdsClass.Load().(string), source.String(), "") }()
 			}
 			synctest.Wait()
 		}
@@ -71,18 +75,23 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 		for name, c := range map[string]struct {
 			call   func(*transport.Client) error
 			caller *transport.Client
+			crowd  string
 			busy   bool
 		}{
-			"a record node's call": {echo, peer, false},
-			"a relay's poll":       {poll, relay, false},
-			"a relay's other call": {echo, relay, true},
-			"a user's poll":        {poll, user, true},
+			"a record node's call":        {echo, peer, ofUsers, false},
+			"a relay's poll":              {poll, relay, ofRelays, false},
+			"a relay's call among relays": {echo, relay, ofRelays, true},
+			"a relay's call among users":  {echo, relay, ofUsers, false},
+			"a user's poll among users":   {poll, user, ofUsers, true},
+			"a user's poll among relays":  {poll, user, ofRelays, false},
 		} {
+			crowdsClass.Store(c.crowd)
 			if err := c.call(c.caller); wire.Busy.Has(err) != c.busy || !c.busy && err != nil {
 				t.Errorf("%s got %v", name, err)
 			}
 		}
 
+		crowdsClass.Store(ofUsers)
 		peer.Close()
 		if err := echo(peer); err != nil {
 			t.Errorf("a record node's handshake got %v", err)
@@ -90,6 +99,17 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 		l.mu.Lock()
 		clear(l.sources) // the test's callers all have one address
 		l.mu.Unlock()
+		crowdsClass.Store(ofRelays)
+		relay.Close()
+		if err := echo(relay); !errors.Is(err, transport.ErrBusy) {
+			t.Errorf("a relay's handshake among relays got %v", err)
+		}
+		l.relaySources.Purge()
+		user.Close()
+		if err := echo(user); err != nil {
+			t.Errorf("a user's handshake among relays got %v", err)
+		}
+		crowdsClass.Store(ofUsers)
 		user.Close()
 		if err := echo(user); !errors.Is(err, transport.ErrBusy) || !fault.Later.Has(err) || chain.Unanswered(err) {
 			t.Errorf("a user's handshake got %v", err)

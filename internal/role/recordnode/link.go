@@ -90,7 +90,7 @@ func (n *node) checkLapse(ctx context.Context, set *record.Set, link identity.ID
 
 // aboutLinks answers anyone.
 func (n *node) aboutLinks(context.Context, identity.ID, wire.None) (wire.AboutLinks, error) {
-	return wire.AboutLinks{ProgramURL: n.dir.ProgramURL}, nil
+	return wire.AboutLinks{ProgramURL: n.dir.ProgramURL, Pages: true}, nil
 }
 
 // putGuest stores the keys of a link's owner, if e is a final claim.

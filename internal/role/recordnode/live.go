@@ -39,7 +39,7 @@ func inviteOf(offer statement.Offer) network.Invite {
 
 func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 	invite := inviteOf(offer)
-	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Holders: offer.Holders, Time: offer.Time}
+	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Holders: offer.Holders, Time: offer.Time, Format: offer.Format}
 }
 
 func newLiveRow(tx *bolt.Tx, rs record.ReplicaState, r *record.Record) *liveRow {
@@ -197,5 +197,5 @@ func (l *liveTable) figures() figures {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lapseHolds()
-	return figures{len(l.rows) + len(l.holds), l.gate.Waiting(), l.gate.Stored()}
+	return figures{len(l.rows) + len(l.holds), l.gate.Waiting(time.Now()), l.gate.Stored()}
 }

@@ -32,6 +32,8 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 	}
 	if _, err := n.unused(rs.Set.Record(), look); err != nil { // so a stranger can't set five nodes to work
 		return reply, err
+	} else if err := checkKnows(ctx, rs.Set); err != nil {
+		return reply, err
 	}
 	r, err := n.refresh(ctx, rs.Set) // a claim or a revocation may be on a quorum without this node
 	if err != nil {
@@ -43,13 +45,13 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 	} else if r.Certificate == nil {
 		return reply, wire.Busy.Refuse("the sender is still uploading")
 	}
-	reply.Pass = signed.Sign(n.key, n.net.ID, look)
+	reply.Pass, reply.Page = signed.Sign(n.key, n.net.ID, look), line.Page
 	reply.Entries, reply.From = rs.Set.Cover(look.Link)
 	reply.Widenings = r.Widenings[:min(len(r.Widenings), wire.MaxLookWidenings)]
 	if at := r.LinkLapses(line); !at.IsZero() {
 		reply.Lapses = at.UnixMilli()
 	}
-	for _, keeper := range n.registry.Roster().Keepers(look.Delivery) {
+	for _, keeper := range n.registry.Roster().Taking(r.Admitted.Format).Keepers(look.Delivery) {
 		reply.Keepers = append(reply.Keepers, keeper.Peer())
 	}
 	if reply.ListingKey, err = n.store.attachment(look.Delivery, line.ListingKey); err == nil && request.LotRoots {

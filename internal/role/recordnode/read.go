@@ -31,6 +31,8 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 	}
 	if answer == nil {
 		return record.Answer{}, errNotYours
+	} else if err := checkKnows(ctx, rs.Set); err != nil {
+		return record.Answer{}, err
 	}
 	return *answer, nil
 }

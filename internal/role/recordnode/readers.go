@@ -12,7 +12,7 @@ import (
 
 // readers answers only relays, since a recipient could use it to test guesses about who the other recipients are.
 func (n *node) readers(_ context.Context, from identity.ID, request wire.ReadersRequest) (reply wire.ReadersReply, _ error) {
-	if _, listed := n.registry.Roster().Get(from); !listed {
+	if !n.registry.Lists(from) {
 		return reply, wire.Unavailable.Refuse("that is for the relays on the roster")
 	}
 	if len(request.Deliveries) > wire.MaxReadersIDs {

@@ -29,7 +29,7 @@ func (n *node) remindKeepers(ctx context.Context) {
 	for wait.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
 		relays, kept := n.registry.Roster(), map[network.Peer][]delivery.ID{}
 		for _, id := range n.live.handedOff() {
-			for _, first := range relays.Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {
+			for _, first := range relays.Taking(n.live.format(id)).Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {
 				kept[first.Peer()] = append(kept[first.Peer()], id)
 			}
 		}
@@ -76,6 +76,16 @@ func (n *node) liveGrant(id delivery.ID) []statement.Grant {
 		return []statement.Grant{rs.Set.Admitted().Grant}
 	}
 	return nil
+}
+
+// format returns that of a live delivery, or 0.
+func (l *liveTable) format(id delivery.ID) delivery.Format {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if row := l.rows[id]; row != nil {
+		return row.Offer.Format
+	}
+	return 0
 }
 
 func (l *liveTable) handedOff() (ids []delivery.ID) {

@@ -5,11 +5,27 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/recordtest"
 )
+
+// restate writes a statement of alice's with its mark, as the `deputy remove` of commit f6dab36 did.
+func (n *testNet) restate(d *recordtest.Delivery, m signed.Message, moreMarks ...digest.Hash) {
+	hash, statements := m.Hash(), []signed.Message{m}
+	for _, mark := range append(moreMarks, digest.Sum("restatement", hash[:])) {
+		statements = append(statements, n.Sign(n.alice.Key, statement.Revoke{Delivery: d.ID, Seq: 1, Revoked: []identity.ID{identity.ID(mark)}}))
+	}
+	check(n.t, n.propose(d, statements...))
+}
+
+// restateRevocation outranks d's latest statement, which names m.
+func (n *testNet) restateRevocation(d *recordtest.Delivery, m *recordtest.Member) {
+	n.restate(d, n.Sign(n.alice.Key, statement.Revoke{Delivery: d.ID, Seq: d.Seq, Revoked: []identity.ID{m.ID()}}))
+}
 
 // decisions describes what the rules for versions and teams read in a record.
 func decisions(r *record.Record) string {
@@ -25,11 +41,11 @@ func decisions(r *record.Record) string {
 	return text
 }
 
-func TestARemovalDecidesNothingAnew(t *testing.T) {
+func TestARestatementDecidesNothingAnew(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
-		d, dora, remove := n.withDeputy(t)
+		d, dora, _ := n.withDeputy(t)
 		erin, team := n.User("erin", 0), statement.Recipients{Team: "Sound"}
 		check(t, n.propose(d, d.NameAs(n.carol, team), d.NameAs(erin, team)))
 		editor := n.editor()
@@ -47,20 +63,11 @@ func TestARemovalDecidesNothingAnew(t *testing.T) {
 			}
 			return none
 		})
-		check(t, remove())
+		n.restateRevocation(d, n.carol)
+		n.restate(d, d.Name(n.bob))
+		n.restate(d, n.Sign(n.alice.Key, statement.Amendment{Delivery: d.ID, Seq: d.Seq, Expires: new(time.Duration(0)), Keep: new(n.read(d).Keep)}))
 		if got := decisions(n.read(d)); got != want {
-			t.Errorf("the removal has changed\n%sto\n%s", want, got)
-		}
-		together := map[int][]identity.ID{} // commit 9f0f77b knows no marks, and counts the keys at each Seq
-		for _, act := range must(n.read(d).Acts())(t) {
-			if b, is := act.Body.(statement.Revoke); is {
-				together[b.Seq] = append(together[b.Seq], b.Revoked...)
-			}
-		}
-		for seq, keys := range together {
-			if len(keys) == 1 && keys[0] == n.carol.ID() {
-				t.Errorf("for commit 9f0f77b, Carol is revoked alone at %d", seq)
-			}
+			t.Errorf("the restatements have changed\n%sto\n%s", want, got)
 		}
 		for i, arrive := range begun {
 			arrive()
@@ -71,18 +78,18 @@ func TestARemovalDecidesNothingAnew(t *testing.T) {
 	})
 }
 
-func TestARemovalRestartsNoKeepPeriod(t *testing.T) {
+func TestARestatementRestartsNoKeepPeriod(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{})
-		d, dora, remove := n.withDeputy(t)
+		d, dora, _ := n.withDeputy(t)
 		check(t, n.editor().SetTerms(t.Context(), d.ID, nil, new(10*time.Minute)))
 		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
 		d.Seq = n.read(d).NextSeq
 		n.interrupted(d, d.As(dora, func() signed.Message { return d.Name(n.carol) }))
 		want := n.read(d).KeepFrom
 		time.Sleep(8 * time.Minute)
-		check(t, remove())
+		n.restateRevocation(d, n.carol)
 		time.Sleep(time.Minute)
 		if r := n.read(d); r.Ended() || !r.KeepFrom.Equal(want) {
 			t.Errorf("ended: %v, and kept from %v, want %v", r.Ended(), r.KeepFrom, want)
@@ -97,7 +104,7 @@ func TestARestatedTermShowsOnlyIfItUndoesSomething(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
-		d, dora, remove := n.withDeputy(t)
+		d, dora, _ := n.withDeputy(t)
 		expire := func(period time.Duration) signed.Message {
 			return d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: period}) })
 		}
@@ -113,9 +120,15 @@ func TestARestatedTermShowsOnlyIfItUndoesSomething(t *testing.T) {
 				t.Errorf("%d changes, the last by %s; want %d and %s", changes, r.TermsBy, want, by)
 			}
 		}
-		check(t, n.propose(d, expire(2*time.Hour)))
+		first := expire(2 * time.Hour)
+		check(t, n.propose(d, first))
 		arrive := n.interrupted(d, expire(time.Hour))
-		check(t, remove())
+		var sum digest.Hash
+		restated := d.Terms(statement.Terms{Expires: 2 * time.Hour})
+		for _, hash := range []digest.Hash{first.Hash(), restated.Hash()} {
+			sum = digest.Sum("terms so far", sum[:], hash[:])
+		}
+		n.restate(d, restated, sum)
 		expect(dora.ID(), 1)
 		arrive()
 		expect(identity.ID{}, 3)
@@ -126,18 +139,18 @@ func TestAnOverruledNewcomerChangesNoBarUntilRevoked(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
-		d, dora, remove := n.withDeputy(t)
+		d, dora, _ := n.withDeputy(t)
 		erin, team := n.User("erin", 0), statement.Recipients{Team: "Sound"}
 		check(t, n.propose(d, d.NameAs(erin, team)))
 		check(t, n.propose(d, d.Revoke(erin)))
 		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.NameAs(n.carol, team) }))
-		check(t, remove())
+		n.restateRevocation(d, n.carol)
 		arrive()
 		if seq, _ := n.read(d).TeamRevoked("Sound"); seq == 0 {
 			t.Error("the team is no longer revoked")
 		}
 		if carol, _ := n.read(d).Line(n.carol.ID()); !carol.Revoked || !carol.Overruled {
-			t.Errorf("after the removal: %+v", carol)
+			t.Errorf("after the restatement: %+v", carol)
 		}
 		check(t, n.editor().Revoke(t.Context(), d.ID, []identity.ID{n.bob.ID(), erin.ID(), n.carol.ID()}))
 		if carol, _ := n.read(d).Line(n.carol.ID()); carol.Overruled {

@@ -2,7 +2,9 @@ package recordnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +16,8 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/role/account"
 	"baton/internal/role/sender"
-	"baton/internal/system/progress"
 )
 
 // begin gets the votes of some nodes for a deputy's edit, as a command does that then loses its connection.
@@ -28,7 +30,7 @@ func (n *testNet) begin(d *recordtest.Delivery, deputy *recordtest.Member, edit 
 // inEffect describes all of a record that a deputy's edit can change.
 func inEffect(r *record.Record) string {
 	text := fmt.Sprint(r.State, " expires ", r.Expires, " keep ", r.Keep)
-	for _, line := range r.Recipients {
+	for _, line := range slices.SortedFunc(slices.Values(r.Recipients), func(a, b record.Recipient) int { return identity.Compare(a.ID, b.ID) }) {
 		if !line.Revoked {
 			text += fmt.Sprintf("; %s in %q by %s at %s with %s", line.ID.Short(), line.Team, line.AddedBy.Short(), line.Added(), line.PackageKey)
 		}
@@ -51,7 +53,11 @@ func TestARemovalRevivesNoFailedEdit(t *testing.T) {
 					return none
 				})
 				n.stop(1)
-				check(t, remove())
+				if len(voters) == 1 {
+					check(t, remove())
+				} else if begun := n.undecided(remove()); len(begun) != 3 { // with a liar's vote and the absent node's
+					t.Errorf("the removal names %+v", begun)
+				}
 				if got := inEffect(n.read(d)); got != want {
 					t.Errorf("the removal has changed\n%s to\n%s", want, got)
 				}
@@ -70,8 +76,7 @@ func TestACancelWithOneVoteEndsWithTheRemoval(t *testing.T) {
 		check(t, remove())
 		must(n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}))(t)
 
-		again := statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Minute).UnixMilli(), Member: n.alice.Membership}
-		check(t, n.as(n.alice).Depute(t.Context(), again))
+		check(t, n.nameAgain(dora))
 		for _, i := range []int{0, 2, 3, 4} {
 			if _, err := call(n, dora.Key, i, wire.RecordVote, wire.VoteRequest{Delivery: d.ID, Proposals: []signed.Message{d.CancelAs(dora)}}); !wire.Forbidden.Has(err) {
 				t.Errorf("node %d adds to the vote that she has kept: %v", i, err)
@@ -81,24 +86,57 @@ func TestACancelWithOneVoteEndsWithTheRemoval(t *testing.T) {
 	})
 }
 
-// An earlier release settles a removal, and leaves her cancel alive.
-func TestAVoteThatSheCanUseAgainIsNotForgotten(t *testing.T) {
+func TestACancelWithOneVoteBlocksNoDecision(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		n.interrupted(d, d.As(dora, func() signed.Message { return d.Revoke(n.bob) }))
+		n.begin(d, dora, d.CancelAs(dora), 0)
+		n.stop(1)
+		check(t, n.decide(d.ID, n.undecided(remove())[0].Decisions[0]))
+		check(t, remove())
+	})
+}
+
+func TestTheMarkOfADeadCancelIsStillRead(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
 		d, dora, _ := n.withDeputy(t)
 		n.begin(d, dora, d.CancelAs(dora), 0)
 		n.stop(1)
-		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 2, Removed: true, Settled: true, Member: n.alice.Membership}))
-		must(n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}))(t)
-		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 3, Member: n.alice.Membership}))
 		if _, err := n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}); err == nil {
-			t.Error("the node has forgotten a vote that she can use again")
+			t.Fatal("her vote is not heeded")
 		}
+		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: record.DeadCancel(dora.ID(), d.ID), Time: 2, Removed: true, Member: n.alice.Membership}))
+		must(n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}))(t)
 	})
 }
 
-func TestACancelThatTheRemovalMissedDiesBeforeSheIsNamedAgain(t *testing.T) {
+func TestSheIsNotNamedAgainWhileHerCancelMayHaveItsVotes(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		n.interrupted(d, d.CancelAs(dora))
+		n.undecided(remove())
+		begun := n.undecided(n.nameAgain(dora))
+		if strings.Contains(begun[0].Text, "did not answer") {
+			t.Error("all nodes are up, and she had begun to ", begun[0].Text)
+		}
+		time.Sleep(time.Second)
+		for i := range n.nodes {
+			if _, err := call(n, n.alice.Key, i, wire.RecordDepute, n.Depute(n.alice, dora, time.Now().UnixMilli(), false)); !wire.Conflict.Has(err) {
+				t.Errorf("node %d, asked to name her: %v", i, err)
+			}
+		}
+		check(t, n.decide(d.ID, begun[0].Decisions[0]))
+		check(t, n.nameAgain(dora))
+	})
+}
+
+func TestACancelThatTheRemovalMissedIsDeadWhenSheIsNamedAgain(t *testing.T) {
 	for _, backInTime := range []bool{true, false} {
 		t.Run(fmt.Sprint("its node is back in time: ", backInTime), func(t *testing.T) {
 			t.Parallel()
@@ -111,19 +149,12 @@ func TestACancelThatTheRemovalMissedDiesBeforeSheIsNamedAgain(t *testing.T) {
 					n.start(0)
 				}
 				time.Sleep(time.Minute)
-				alice := n.alicesAccount()
-				defer alice.Close()
-				if must(alice.AddDeputy(t.Context(), dora.ID().String()))(t); !backInTime {
+				if check(t, n.nameAgain(dora)); !backInTime {
 					n.start(0)
 				}
 				time.Sleep(time.Minute)
 				n.stop(1) // so that every quorum has the vote
-				_, err := n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}})
-				if !backInTime && err != nil && strings.Contains(err.Error(), "ended by a cancel") {
-					t.Log("known issue: ", err)
-					return
-				}
-				check(t, err)
+				must(n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}))(t)
 			})
 		})
 	}
@@ -137,16 +168,35 @@ func TestARemovalNeitherFinishesNorHidesACancelThatMayHaveItsVotes(t *testing.T)
 		n.begin(d, dora, d.CancelAs(dora), 0, 2)
 		n.stop(1)
 		for range 2 {
-			if err := remove(); err == nil || !strings.Contains(err.Error(), "it is a cancel") || n.read(d).Cancelled {
-				t.Fatalf("the removal gives %v, and the delivery is %s", err, n.read(d).State)
+			if begun := n.undecided(remove()); begun[0].Edit != record.Cancelling || n.read(d).Cancelled {
+				t.Fatalf("the removal names %+v, and the delivery is %s", begun, n.read(d).State)
 			}
+		}
+		if _, err := n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}); err == nil {
+			t.Error("a delivery that she may yet cancel takes a recipient")
 		}
 		check(t, n.propose(d, d.Cancel()))
 		check(t, remove())
 	})
 }
 
-func TestOverrulingATermKeepsTheDateOfExpiry(t *testing.T) {
+func TestARemovalSaysWhenAnAbsentNodeMayRuleOutHerCancel(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		n.begin(d, dora, d.CancelAs(dora), 0, 2)
+		n.nodes[1].lag.Store(int64(time.Minute))
+		if text := n.undecided(remove())[0].Text; !strings.Contains(text, "1 of the record nodes did not answer") {
+			t.Error("the sender is told only that she had begun to ", text)
+		}
+		n.nodes[1].lag.Store(0)
+		time.Sleep(2 * time.Minute)
+		check(t, remove())
+	})
+}
+
+func TestThePresentTermsKeepTheDateOfExpiry(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
@@ -154,29 +204,51 @@ func TestOverrulingATermKeepsTheDateOfExpiry(t *testing.T) {
 		check(t, n.propose(d, d.Terms(statement.Terms{Expires: time.Hour})))
 		want := n.read(d).ExpiresAt
 		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: time.Second}) }))
-		time.Sleep(20 * time.Second)
+		time.Sleep(20 * time.Minute)
+		check(t, n.decide(d.ID, n.undecided(remove())[0].Decisions[0]))
 		check(t, remove())
-		if arrive(); n.read(d).ExpiresAt.Before(want) || n.read(d).ExpiresAt.After(want.Add(5*time.Second)) {
+		if arrive(); n.read(d).ExpiresAt.Before(want) || n.read(d).ExpiresAt.After(want.Add(time.Minute+5*time.Second)) {
 			t.Errorf("it expires at %v, want %v", n.read(d).ExpiresAt, want)
 		}
 	})
 }
 
-func TestNoExpiryIsRestatedByTheSendersOwnClock(t *testing.T) {
+func TestThePresentTermsNeverGoByTheSendersOwnClock(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
 		d, dora, _ := n.withDeputy(t)
 		check(t, n.propose(d, d.Terms(statement.Terms{Expires: time.Hour})))
 		n.interrupted(d, d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: time.Second}) }))
-		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 2, Removed: true, Member: n.alice.Membership}))
-		editor := n.editor()
-		editor.Progress = progress.New(func(warning string) { t.Log(warning) })
-		editor.Home.Network = &network.Network{ID: n.Net.ID} // it has no node that could tell the time
+		alice := n.alicesAccount()
+		defer alice.Close()
+		alice.Home.Network = &network.Network{ID: n.Net.ID} // it has no node that could tell the time
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		if err := editor.Settle(ctx, d.ID, dora.ID()); err == nil || n.read(d).Expires != time.Hour {
-			t.Errorf("settling gives %v, and leaves an expiry of %s", err, n.read(d).Expires)
+		_, _, err := alice.RemoveDeputy(ctx, dora.ID().String())
+		if undecided, is := errors.AsType[*account.UndecidedError](err); is || err == nil {
+			t.Errorf("the removal gives %v, and offers %+v", err, undecided)
+		}
+	})
+}
+
+func TestARevocationThatPrecedesTheSendsNamingsIsAtStake(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		_, dora, remove := n.withDeputy(t)
+		d := n.offer(n.alice, 1<<20, keep)
+		check(t, n.admit(d))
+		naming := d.Name(n.bob)
+		check(t, n.propose(d, d.Appoint(dora)))
+		time.Sleep(time.Second)
+		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.Revoke(n.bob) }))
+		n.undecided(remove())
+		check(t, n.propose(d, naming))
+		check(t, n.decide(d.ID, n.undecided(remove())[0].Decisions[0]))
+		check(t, remove())
+		if arrive(); n.read(d).Recipients[0].Revoked {
+			t.Error("she has revoked Bob after her removal")
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,7 @@ const (
 	cachedEntries = 60_000
 )
 
-// The buckets. docs/formats.md lists their keys and values.
+// The buckets. docs/design/formats.md lists their keys and values.
 var (
 	metaBucket         = []byte("meta")
 	entriesBucket      = []byte("entries")
@@ -74,13 +75,14 @@ type head struct {
 // A store is a record node's durable state. Readers see only what is synced.
 // One goroutine commits all the writes that arrived during the last commit.
 type store struct {
-	db        *bolt.DB
+	db        database
 	opened    atomic.Pointer[bolt.DB] // db, for a reader that can't wait for a commit to end
 	net       *network.Network
 	self      identity.ID
 	clock     *clock
 	present   func() error   // reports a missing disk
 	committed func([]change) // set before run
+	log       *slog.Logger   // likewise
 	writes    chan write
 	stopped   chan struct{}
 	path      string
@@ -89,6 +91,7 @@ type store struct {
 
 	takenEpoch  atomic.Int64
 	health      health
+	displaced   atomic.Bool // the file under the store's name may lack a commit
 	touched     touched
 	survey      atomic.Int32
 	unconfirmed unconfirmed // in memory only
@@ -115,13 +118,13 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		return nil, storeFailure(path, err)
 	}
 	s := &store{
-		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), path: path,
+		net: net, log: slog.New(slog.DiscardHandler), clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), path: path,
 		cache: map[delivery.ID]record.ReplicaState{}, withdrawn: map[network.Serial]bool{},
 	}
-	s.opened.Store(db)
+	s.use(db)
 	s.damaged, s.fail = context.WithCancelCause(context.Background())
 	err = guard(func() error {
-		if err := checkDatabase(db); err != nil {
+		if err := checkDatabase(db.DB); err != nil {
 			return err
 		}
 		if err := s.create(); err != nil {
@@ -141,7 +144,7 @@ func (s *store) create() error {
 	if err := s.db.View(func(tx *bolt.Tx) error { made = tx.Bucket(metaBucket) != nil; return nil }); err != nil || made {
 		return err
 	}
-	if err := disk.SyncDir(filepath.Dir(s.db.Path())); err != nil {
+	if err := disk.SyncDir(filepath.Dir(s.path)); err != nil {
 		return err
 	}
 	return s.db.Update(func(tx *bolt.Tx) error {
@@ -245,8 +248,14 @@ func (s *store) updateAll(ctx context.Context, writes []func(*txn) error) error 
 // the store is damaged, or a failed commit has left it unreadable.
 func (s *store) run(ctx context.Context) error {
 	defer close(s.stopped)
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
 	for s.broken == nil {
 		select {
+		case <-look.C:
+			if s.displaced.Load() || s.isDisplaced() {
+				s.commit(nil)
+			}
 		case <-ctx.Done():
 			s.commit(nil)
 			return nil
@@ -268,6 +277,9 @@ func (s *store) commit(batch []write) {
 	ended := s.health.commit()
 	s.syncing.Lock()
 	err := s.present()
+	if err == nil && s.displaced.Load() {
+		err = s.keepInPlace()
+	}
 	if err == nil {
 		err = s.transact(func(tx *bolt.Tx) error {
 			t.tx = tx
@@ -277,11 +289,13 @@ func (s *store) commit(batch []write) {
 			return t.flush()
 		})
 	}
-	if err == nil {
+	landed := err == nil
+	if landed {
+		err = s.keepInPlace() // first, so that no reader sees the commit before a failure is known
 		s.publish(t)
 	}
 	s.syncing.Unlock()
-	if ended(err); err == nil {
+	if ended(err); landed {
 		s.committed(t.changes)
 	}
 	for i, w := range batch {

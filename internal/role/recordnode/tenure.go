@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -23,6 +24,7 @@ const startingWait = time.Second
 var (
 	errCatchingUp = &wire.Refusal{Code: wire.Unavailable, Reason: "the record node is catching up with the others", Starting: true}
 	errClosed     = wire.Unavailable.Refuse("the record nodes are changing to their next epoch")
+	errDisplaced  = wire.Unavailable.Refuse("the record node's database was deleted or replaced, and is not written back yet")
 	errMoved      = wire.Moved.Refuse("the network has a later epoch")
 )
 
@@ -163,7 +165,7 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 func (n *node) stateIn(t *tenure) wire.NodeState {
 	state := wire.NodeState{
 		Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText(),
-		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(),
+		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(), Format: delivery.NewestFormat,
 	}
 	if d := t.draft.Load(); d != nil {
 		state.Draft = &d.signed
@@ -180,7 +182,7 @@ func (t *tenure) admits(id identity.ID) bool {
 
 // whenReady keeps a node that may be on an old disk from voting or answering. It
 // gives no answer that was made after the node closed, so whatever it has signed
-// is in the state that the next epoch merges.
+// is in the state that the next epoch merges. Nor does it answer from a state that its next start might not find.
 func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
 		t := n.tenure.Load()
@@ -197,6 +199,8 @@ func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handl
 		reply, err := serve(ctx, from, request)
 		if !t.open() {
 			return none, errClosed
+		} else if n.store.displaced.Load() {
+			return none, errDisplaced
 		}
 		return reply, err
 	}

@@ -58,6 +58,8 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	set, slice, err := n.store.seenBy(rs.Set, reader)
 	if err != nil {
 		return reply, nil, err
+	} else if err := checkKnows(ctx, set); err != nil {
+		return reply, nil, err
 	} else if transport.IsNameless(ctx) && set.HasDeputiesOrVersions() {
 		return reply, nil, wire.Unavailable.Refuse("this delivery has a deputy or another version, which takes a newer baton: upgrade yours, and run the same command again")
 	}
@@ -69,9 +71,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 		if err != nil {
 			return reply, nil, err
 		}
-		if reply.Open = open.Unsettled(); request.Aside {
-			reply.Open = rs.Unsettled()
-		}
+		reply.Open = open.Unsettled()
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: slice, Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
@@ -84,6 +84,11 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 		reply.Entries, view.Digest = set.Brief()
 	} else {
 		reply.Entries, view.Digest = set.Entries(), set.Digest()
+	}
+	if len(request.Prior) > 0 {
+		own := set.Prior(request.Brief)
+		reply.Same = own.Agreeing(request.Nonce, request.Prior)
+		reply.Entries = own.Outside(reply.Same)
 	}
 	reply.View = signed.Sign(n.key, n.net.ID, view)
 	return reply, set, nil

@@ -109,7 +109,11 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.ReplicaSta
 // learn returns rs with the entries of verified, and with the node's timestamps on those entries and on the
 // statements in asked.
 func (n *node) learn(rs record.ReplicaState, verified *record.Set, now time.Duration, asked ...digest.Hash) record.ReplicaState {
-	return rs.Merge(rs.Set.Learn(verified, asked, n.key, time.Now()), now)
+	learned := rs.Set.Learn(verified, asked, n.key, time.Now())
+	if !n.isReady() {
+		return rs.CatchUp(learned, now)
+	}
+	return rs.Merge(learned, now)
 }
 
 // gather collects a quorum's votes for the sender. The node votes first itself, so that only a valid request sets
@@ -153,7 +157,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		}
 		return rs, err
 	}
-	if rs, err = n.store.withoutDismissed(rs); err != nil {
+	if rs, err = n.store.withoutDismissed(rs, request.Proposals...); err != nil {
 		return wire.Votes{}, err
 	}
 	if rs, err = cast(rs, 0); err != nil { // a dry run, which also gives a certificate its seal
@@ -167,14 +171,14 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, err
 	}
 	err = n.store.update(ctx, func(t *txn) error {
-		if err := cmp.Or(t.checkDeputies(rs.Set, from, request.Proposals), t.checkHandoff(rs.Set, request.Proposals)); err != nil {
+		if err := cmp.Or(t.checkDeputies(rs.Set, request.Proposals), t.checkHandoff(rs.Set, request.Proposals)); err != nil {
 			return err
 		}
 		if err := t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
 			if err := t.checkWidenings(rs, request.Proposals); err != nil {
 				return rs, err
 			}
-			rs, putBack := rs.SetAside(dismissed(t.tx, rs.Set))
+			rs, putBack := rs.SetAside(waived(t.tx, rs.Set, request.Proposals))
 			rs, err := cast(rs, t.now)
 			return putBack(rs), err
 		}); err != nil {

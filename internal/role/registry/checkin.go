@@ -45,6 +45,7 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 		ID: from, Serial: invite.Serial, Boot: request.Boot,
 		Capacity: capacity, Free: min(max(request.Free, 0), capacity), Withheld: min(max(request.Withheld, 0), maxDeclaredBytes),
 		Uplink: min(max(request.Uplink, 0), maxDeclaredBytes), Draining: request.Draining, Away: request.Away,
+		OnlyUpTo: onlyUpTo(ctx),
 	}
 	source := sourceOf(ctx)
 	if s.update(entry, request, source) {
@@ -70,7 +71,10 @@ func (s *Service) admit(ctx context.Context, from identity.ID, request wire.Chec
 	if entry.SetReach(reach); err == nil {
 		err = s.checkAlone(ctx, entry, time.Second+time.Since(began))
 	}
-	return s.endCheckIn(entry, request, source, err)
+	if err := s.endCheckIn(entry, request, source, err); err != nil {
+		return err
+	}
+	return s.urgeUpgrade(entry)
 }
 
 // update changes a relay's entry if that needs no dial-back, and reports whether it did.
@@ -131,7 +135,7 @@ func (s *Service) endCheckIn(entry roster.Relay, request wire.CheckInRequest, so
 	}
 	if m == nil {
 		m = new(member)
-		s.members[entry.ID] = m
+		s.members[entry.ID], s.joined = m, append(s.joined, entry)
 		s.config.Log.Info("relay joined the view", "relay", entry.ID.Short(), "addr", entry.Addr)
 	}
 	m.asked, m.way, m.source, m.proven, m.failing = request.Addr, request.Way, source, time.Now(), false

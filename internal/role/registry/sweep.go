@@ -14,19 +14,22 @@ const sweepEvery = 500 * time.Millisecond
 // sweepLoop counts time in sweeps and not by a clock. So a node that was paused
 // or starved does not blame the relays for it, and a clock's jump means nothing.
 func (s *Service) sweepLoop(ctx context.Context) {
-	for wait.Sleep(ctx, sweepEvery) == nil {
-		s.sweep()
+	for pause := sweepEvery; wait.Sleep(ctx, pause) == nil; pause = s.sweep(pause) {
+		if s.config.Promised != nil {
+			s.promised.Store(s.config.Promised())
+		}
 	}
 }
 
-func (s *Service) sweep() {
+// sweep counts the time since the last sweep, and returns the time until the next.
+func (s *Service) sweep(since time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	down := s.pace().Down
-	s.warmUp = max(s.warmUp-sweepEvery, 0)
+	s.warmUp = max(s.warmUp-since, 0)
 	overdue := 0
 	for _, m := range s.members {
-		if m.silence += sweepEvery; m.silence > down/2 {
+		if m.silence += since; m.silence > down/2 {
 			overdue++
 		}
 	}
@@ -41,6 +44,7 @@ func (s *Service) sweep() {
 		}
 	}
 	s.checkClock()
+	return max(sweepEvery, s.pace().Coarse())
 }
 
 // suspect notes whether most relays are silent at once. The likeliest cause is this node's own connection, so it

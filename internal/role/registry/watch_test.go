@@ -35,7 +35,7 @@ func TestFollowersThatAreFarBehindShareReplies(t *testing.T) {
 		}
 	}
 	s.ledger.Release(delivery.ID{7})
-	s.editions, s.editionsAt = map[readership]edition{}, time.Now().Add(time.Hour) // however slow the test
+	s.shared, s.sharedAt = map[readership]answer{}, time.Now().Add(time.Hour) // however slow the test
 	ask := func(id identity.ID, from roster.Cursor) transport.Encoded {
 		e, err := s.answer(id, wire.WatchRequest{From: from}, netip.Addr{})
 		if err != nil {

@@ -118,7 +118,7 @@ func indexes(lots []*lotstore.Lot) delivery.LotSet {
 }
 
 func (r *relay) sign(record custody.Record, nonce custody.Nonce) signed.Message {
-	record.Boot, record.Nonce = r.boot, nonce
+	record.Boot, record.Seq, record.Nonce = r.boot, r.life.counterAt(record.Seq), nonce
 	return signed.Sign(r.node.Key, r.net.ID, record)
 }
 

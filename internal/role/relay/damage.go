@@ -104,7 +104,12 @@ func (r *relay) repairDelivery(ctx context.Context, id delivery.ID, survey func(
 
 // askForGrant fetches a delivery's grant from its keepers, or returns nil if none has it.
 func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admitted {
-	for _, keeper := range r.follower.Roster().Keepers(id) {
+	relays := r.follower.Roster() // the delivery's format is not known yet
+	keepers := relays.Keepers(id)
+	if upgraded := relays.Taking(delivery.NewestFormat); upgraded != relays {
+		keepers = append(upgraded.Keepers(id), keepers...)
+	}
+	for _, keeper := range keepers {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		reply, err := transport.Do(ctx, r.peers, keeper.Peer(), wire.Grant, wire.GrantRequest{Delivery: id})
 		cancel()

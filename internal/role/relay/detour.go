@@ -27,7 +27,7 @@ func (r *relay) askAround(ctx context.Context, a *statement.Admitted, peer netwo
 	if !ok || !listed.Counts() || !silent(peer.ID) {
 		return placement.Holding{}
 	}
-	keepers := slices.Clone(relays.Keepers(a.ID))
+	keepers := slices.Clone(relays.Taking(a.Format).Keepers(a.ID))
 	rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	at := slices.IndexFunc(keepers, func(keeper roster.Relay) bool { return !silent(keeper.ID) })
 	if at < 0 {

@@ -121,7 +121,7 @@ func (r *relay) askHolders(ctx context.Context, a *statement.Admitted, maxAge ti
 func (r *relay) askKeepersForWidenings(ctx context.Context, a *statement.Admitted, found statement.Widenings) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout/2)
 	defer cancel()
-	for messages, err := range wait.Each(r.follower.Roster().Keepers(a.ID), func(keeper roster.Relay) (codec.List[signed.Message], error) {
+	for messages, err := range wait.Each(r.follower.Roster().Taking(a.Format).Keepers(a.ID), func(keeper roster.Relay) (codec.List[signed.Message], error) {
 		return transport.Do(ctx, r.peers, keeper.Peer(), wire.Widenings, a.ID)
 	}) {
 		if err == nil {

@@ -11,8 +11,8 @@ import (
 var priorityNames = [...]string{wire.Handoff: "handoff", wire.Wave: "wave", wire.Repair: "repair", wire.Receiving: "receiving", wire.Endangered: "endangered"}
 
 type metrics struct {
-	scrubbedBytes, trimmedBytes, releases prometheus.Counter
-	repairs, requests                     *prometheus.CounterVec
+	scrubbedBytes, trimmedBytes, yieldedBytes, releases prometheus.Counter
+	repairs, requests                                   *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -29,6 +29,7 @@ func newMetrics() metrics {
 	return metrics{
 		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
 		trimmedBytes:  counter("trimmed_bytes_total", "Bytes of surplus copies deleted."),
+		yieldedBytes:  counter("made_way_bytes_total", "Bytes of copies beyond a lot's second that were deleted to make room for a lot with one copy or none."),
 		releases:      counter("releases_total", "Deliveries deleted on a release."),
 		repairs:       vector("mends_total", "Mends that have ended.", "outcome"),
 		requests:      vector("requests_total", "Requests served.", "route"),
@@ -94,7 +95,7 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		machineCounts{r}, m.scrubbedBytes, m.trimmedBytes, m.releases, m.repairs, m.requests,
+		machineCounts{r}, m.scrubbedBytes, m.trimmedBytes, m.yieldedBytes, m.releases, m.repairs, m.requests,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.free),

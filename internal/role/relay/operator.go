@@ -58,7 +58,7 @@ func (r *relay) status() Status {
 		status.Leaving = r.explain(*allowanceStatus)
 	}
 	status.Backlog, status.Reach = r.keeper.Backlog().Lots, r.reach.Status()
-	status.Trouble = r.folderTrouble()
+	status.Trouble, status.Uplink = r.folderTrouble(), r.node.Relay.UplinkStatus()
 	if err := r.store.Trouble(); err != nil {
 		if disk.Full(err) {
 			err = cmp.Or(disk.CheckInodes(r.node.DataDir()), err)

@@ -13,8 +13,11 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/hold"
+	"baton/internal/engine/machine"
 	"baton/internal/remote/lookup"
 )
+
+var errRoomIsKept = wire.Full.Refuse("the network is short of room, and keeps it for lots with fewer copies")
 
 // orders are the keepers' calls that wait for the machine's answer.
 type orders struct {
@@ -59,17 +62,38 @@ func (r *relay) serveRepair(ctx context.Context, from identity.ID, request wire.
 			r.damaged.Raise()
 		}
 	}
+	relays := r.follower.Roster()
+	afforded := slices.DeleteFunc(slices.Clone(request.Lots), func(order wire.RepairOrder) bool { return !repair.Afforded(relays, order) })
+	answer, err := r.postOrder(ctx, hold.Order{From: from, Delivery: a, Lots: afforded})
+	switch {
+	case err != nil:
+		return reply, r.refusal(err)
+	case answer.Refusal != nil && (answer.Refusal.Code == wire.Malformed || answer.Refusal.Code == wire.Released):
+		return reply, answer.Refusal
+	case answer.Refusal == nil && len(afforded) < len(request.Lots):
+		answer.Refusal = errRoomIsKept
+	}
+	reply.Accepted, reply.Refusal = answer.Accepted, answer.Refusal
+	return reply, nil
+}
+
+// postOrder gives the machine an order, and waits for its answer.
+func (r *relay) postOrder(ctx context.Context, order hold.Order) (hold.Answer, error) {
+	return r.askMachine(ctx, func(number uint64) machine.Event {
+		order.Number = number
+		return order
+	})
+}
+
+// askMachine posts an event that ends in a [hold.Answer] with the given number, and waits for that.
+func (r *relay) askMachine(ctx context.Context, numbered func(uint64) machine.Event) (hold.Answer, error) {
 	number, answered := r.orders.open()
-	r.host.Post(hold.Order{Number: number, From: from, Delivery: a, Lots: request.Lots})
+	r.host.Post(numbered(number))
 	select {
 	case answer := <-answered:
-		if answer.Refusal != nil && (answer.Refusal.Code == wire.Malformed || answer.Refusal.Code == wire.Released) {
-			return reply, answer.Refusal
-		}
-		reply.Accepted, reply.Refusal = answer.Accepted, answer.Refusal
-		return reply, nil
+		return answer, nil
 	case <-ctx.Done():
-		return reply, r.refusal(ctx.Err())
+		return hold.Answer{}, ctx.Err()
 	}
 }
 
@@ -87,6 +111,7 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	if job.Spare && slices.ContainsFunc(r.others(found.Of(job.Lot)), func(w placement.Witness) bool { return w.Relay.Draining }) {
 		census.Copies++
 	}
+	census.Copies = placement.Afforded(census.Roster, job.Lot, census.Copies)
 	short := r.isShort(ctx, a, census, witnesses, max(job.Timeout, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }

@@ -137,12 +137,13 @@ func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
 func (r *relay) savePlacements(ctx context.Context) error {
 	tidy := time.NewTicker(max(r.net.Timers.Probe, idleInterval))
 	defer tidy.Stop()
-	for ctx.Err() == nil {
+	for last := false; !last; {
 		select {
 		case <-r.placements.changed:
 		case <-tidy.C:
 			r.tidyPlacements()
 		case <-ctx.Done():
+			last = true
 		}
 		if err := r.writePlacements(); err != nil {
 			r.log.Warn("could not save a placement; will try again", "err", err)
@@ -156,15 +157,16 @@ func (r *relay) writePlacements() error {
 	ps.mu.Lock()
 	unsaved := slices.Collect(maps.Keys(ps.unsaved))
 	ps.mu.Unlock()
+	same := func(a, b custody.Placement) bool { return a.Signature == b.Signature }
 	for _, id := range unsaved {
-		p := r.placement(id)
+		p, all := r.placement(id), ps.all(id)
 		if !p.IsZero() {
-			if err := r.writePlacement(id, p); err != nil {
+			if err := r.writePlacement(id, p, all); err != nil {
 				return err
 			}
 		}
 		ps.mu.Lock()
-		if ps.kept[id].Signature == p.Signature && ps.offered[id].IsZero() {
+		if same(ps.kept[id], p) && slices.EqualFunc(ps.several[id], all, same) && ps.offered[id].IsZero() {
 			delete(ps.unsaved, id)
 		}
 		ps.mu.Unlock()
@@ -172,7 +174,7 @@ func (r *relay) writePlacements() error {
 	return nil
 }
 
-func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
+func (r *relay) writePlacement(id delivery.ID, p custody.Placement, all custody.Placements) error {
 	file := r.placementFile(id)
 	_, noFolder := os.Stat(filepath.Dir(file)) // before the check, so that a disk which goes after it leaves no folder behind
 	err := r.node.CheckStore()
@@ -182,7 +184,7 @@ func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
 	if err != nil {
 		return err
 	}
-	if all := r.placements.all(id); len(all) == 0 {
+	if len(all) == 0 {
 		_ = os.Remove(file + severalSuffix) // there is seldom one, and what it says stays true
 	} else if err := disk.WriteFile(file+severalSuffix, codec.Encode(codec.List[custody.Placement](all)), 0o600); err != nil {
 		return err

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -102,9 +103,9 @@ func TestEveryPlacementOutlastsARestart(t *testing.T) {
 		check(t, p.tell(a, frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: placement, Lots: []wire.LotOrder{{Lot: lot}}}))
 	}
 	shows := func(lots ...int) {
-		eventually(t, "the relay shows a placement of every lot", func() bool {
+		eventually(t, fmt.Sprint("the relay shows the placements of lots ", lots), func() bool {
 			answer, _ := p.ask(a)
-			return len(answer.Placements) == len(lots) && delivery.Lots(lots...).Without(answer.Placements.Lots()).Len() == 0
+			return len(answer.Placements) == len(lots) && answer.Placements.Lots().Equal(delivery.Lots(lots...))
 		})
 	}
 	p.store(0, a)

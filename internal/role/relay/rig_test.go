@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/lotkit"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/remote/holder"
 	"baton/internal/role/registry"
 	"baton/internal/role/relay"
@@ -63,6 +64,9 @@ type rig struct {
 	down     atomic.Bool
 	silent   atomic.Bool // it hangs up on every call
 	asked    atomic.Int64
+	promised atomic.Int64
+	region   string // of the relays that are added
+	newAddr  func() string
 }
 
 // everyone is a member, and has joined.
@@ -77,14 +81,25 @@ func (everyone) Confirm(invite network.Issued) (network.Good, roster.RankKey, er
 }
 
 func newRig(t *testing.T, scale int) *rig {
-	r := &rig{World: lotkit.NewWorld(1, scale), t: t}
-	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	return startRig(t, scale, "127.0.0.1:0", func() string { return freeAddr(t) })
+}
+
+// inFakeTime runs test beside others, on a rig for which no time passes while the disk or the machine stalls.
+func inFakeTime(t *testing.T, scale int, test func(*testing.T, *rig)) {
+	t.Parallel()
+	newAddr := func() string { return memnet.NewHost().Addr(7400) }
+	memnet.InFakeTime(t, func(t *testing.T) { test(t, startRig(t, scale, newAddr(), newAddr)) })
+}
+
+func startRig(t *testing.T, scale int, recordAddr string, newAddr func() string) *rig {
+	r := &rig{World: lotkit.NewWorld(1, scale), t: t, region: "here", newAddr: newAddr}
+	listener, err := transport.Listen(t.Context(), recordAddr)
 	check(t, err)
 	r.Network.Records[0].Addr = listener.Addr().String()
 	r.Network.Timers.RelayDown = time.Hour // a starved test process is no outage
 	node := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: r.RecordKey, Network: r.Network, Listen: listener.Addr().String()}
 	check(t, nodedir.Init(node))
-	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Members: everyone{}})
+	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Members: everyone{}, Promised: r.promised.Load})
 	mux := http.NewServeMux()
 	r.registry.Mount(mux)
 	transport.Handle(mux, wire.RecordReleases, r.serveReleases)
@@ -136,8 +151,8 @@ type node struct {
 
 // add starts a relay on fs, or on a real folder if that is nil.
 func (r *rig) add(fs lotstore.FS, adjust ...func(*nodedir.RelaySettings)) *node {
-	key, addr := r.NewKey(), freeAddr(r.t)
-	invite := network.Invite{Role: network.Relay, Volunteer: key.ID().Short(), Region: "here"}
+	key, addr := r.NewKey(), r.newAddr()
+	invite := network.Invite{Role: network.Relay, Volunteer: key.ID().Short(), Region: r.region}
 	r.Fill(invite.Serial[:])
 	settings := nodedir.RelaySettings{Addr: addr, Capacity: 1 << 30, Uplink: 1 << 30}
 	settings.Member = network.NewToken(r.Network, r.NetworkKey, invite, r.NewKey()).Claim(key.ID())

@@ -69,7 +69,7 @@ func (r *relay) orderSpares(ctx context.Context, a *statement.Admitted, d *deliv
 	config := placement.Config{Geometry: a.Geometry, Copies: a.Copies, Counter: counter, Doubt: func(id identity.ID) (excluded, avoided bool) {
 		return time.Now().Before(d.shunned[id]), false
 	}}
-	placer := placement.New(config, relays.Within(counter.Holders), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	placer := placement.New(config, counter.Among(relays), rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	for _, h := range holdings {
 		for lot := range h.Lots.All() {
 			placer.Note(lot, h.Relay)

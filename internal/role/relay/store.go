@@ -18,7 +18,7 @@ func lotsOf(node *nodedir.Node, present func() error) lotstore.FS {
 }
 
 func identityOf(node *nodedir.Node) lotstore.FS {
-	return lotstore.Dir(node.IdentityDir(), func() error { return nil })
+	return lotstore.Dir(node.IdentityDir(), node.CheckIdentity)
 }
 
 // CheckStore reports an error unless a relay may begin to work in its store. A relay on the wrong folder
@@ -72,6 +72,7 @@ func (r *relay) openStore() (err error) {
 	} else if err != nil {
 		return err
 	}
+	r.markLots()
 	if r.store.IsListed() {
 		if err := r.node.DropDiskNotes(); err != nil {
 			r.log.Warn("could not remove an earlier release's notes on the store's disk", "err", err)
@@ -81,6 +82,16 @@ func (r *relay) openStore() (err error) {
 		r.log.Error("the store lacks lots that the relay signed for; it may be an old copy", "lots", missing, "store", r.node.StoreDir)
 	}
 	return nil
+}
+
+// markLots claims the folder that this shift has listed.
+func (r *relay) markLots() {
+	if r.checkSameDisk() != nil {
+		return
+	}
+	if err := r.node.MarkLots(); err != nil { // a disk that takes no writes is reported by the probe
+		r.log.Debug("could not mark the folder of the lots", "err", err)
+	}
 }
 
 // answersFor reports whether the relay has lots of a delivery, or lacks signed lots that may come back with their disk.

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -56,7 +57,7 @@ func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lo
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	for ids = append(slices.Collect(maps.Keys(*r.shed.Load())), ids...); len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
 		before := len(aside)
-		for _, lot := range r.crowdedLots(ctx, ids[0]) {
+		for _, lot := range r.crowdedLots(ctx, ids[0], math.MaxInt) {
 			if bytes > 0 && r.isSurplus(ctx, lot) && lot.SetAside() {
 				aside, bytes = append(aside, lot), bytes-lot.Bytes()
 			}
@@ -68,8 +69,8 @@ func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lo
 	return aside
 }
 
-// crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders.
-func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot {
+// crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders, or enough if that is less.
+func (r *relay) crowdedLots(ctx context.Context, id delivery.ID, enough int) []*lotstore.Lot {
 	stored, a, err := r.lotsOf(id)
 	if err != nil || !r.mayTrim(a) {
 		return nil
@@ -80,7 +81,7 @@ func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot
 	}
 	found, err := r.finder(a).FindLots(ctx, r.follower.Roster(), indexes(lots))
 	r.refused(id, err)
-	return slices.DeleteFunc(lots, func(lot *lotstore.Lot) bool { return len(r.others(found.Of(lot.Index()))) < a.Copies })
+	return slices.DeleteFunc(lots, func(lot *lotstore.Lot) bool { return len(r.others(found.Of(lot.Index()))) < min(a.Copies, enough) })
 }
 
 // mayTrim reports whether the relay's copies of a delivery can be surplus at all. If the relay does not know that it
@@ -91,10 +92,15 @@ func (r *relay) mayTrim(a *statement.Admitted) bool {
 
 // isSurplus reports whether k holders that come before this relay have just proved the lot.
 func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
+	return r.betterHolders(ctx, lot, func(c *placement.Counter) placement.Rule { return c.Surplus }) != nil
+}
+
+// betterHolders returns the holders that have just proved the lot, and by which a rule lets this relay's copy go.
+func (r *relay) betterHolders(ctx context.Context, lot *lotstore.Lot, rule func(*placement.Counter) placement.Rule) []placement.Witness {
 	a, index, relays, asked := lot.Admitted(), lot.Index(), r.follower.Roster(), time.Now()
 	self, listed := relays.Get(r.node.Key.ID())
 	if !listed {
-		return false
+		return nil
 	}
 	stripe := a.Geometry.Stripe(index)
 	found, stripeLots := r.findStripe(ctx, a, stripe), map[string]int{}
@@ -108,10 +114,13 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 	// Only the holders know whether they were placed, and a proof costs them a read.
 	witnesses := r.others(found.Of(index))
 	for _, audit := range [][]int{nil, {index}} {
-		witnesses = counter.Surplus(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
+		witnesses = rule(counter)(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
 	}
 	// The three rounds of calls end within this time, unless the relay was paused or its computer slept.
-	return witnesses != nil && wait.Since(asked) < 4*askTimeout
+	if wait.Since(asked) >= 4*askTimeout {
+		return nil
+	}
+	return witnesses
 }
 
 // hear asks each of the holders, and returns those that confirm that they keep the lot and pass the audit.

@@ -12,7 +12,6 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/wire"
-	"baton/internal/lab/kit/long"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )
@@ -44,82 +43,85 @@ func (n *node) await(what string, wanted func(relay.Status) bool) {
 func isWorking(s relay.Status) bool { return s.Resting+s.Trouble+s.Unreachable == "" }
 
 func TestARelayThatStartsAtRestSaysWhatItHolds(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 60)
-	a := r.add(nil, capped)
-	r.parcel(2, 1, 2, 4096, 1).store(0, a)
-	check(t, os.WriteFile(filepath.Join(a.Dir, "draining"), nil, 0o600))
-	a.restartHavingSpent(0)
-	if s := a.status(); s.Resting == "" || s.Lots != 1 || s.Used == 0 || s.DrainLeft != 1 {
-		t.Errorf("the status is %+v", s)
-	}
+	inFakeTime(t, 60, func(t *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		r.parcel(2, 1, 2, 4096, 1).store(0, a)
+		check(t, os.WriteFile(filepath.Join(a.Dir, "draining"), nil, 0o600))
+		a.restartHavingSpent(0)
+		if s := a.status(); s.Resting == "" || s.Lots != 1 || s.Used == 0 || s.DrainLeft != 1 {
+			t.Errorf("the status is %+v", s)
+		}
+	})
 }
 
 func TestARelayPastItsLimitLearnsThatAMonthWentByWhileItWasOff(t *testing.T) {
-	t.Parallel()
-	a := newRig(t, 60).add(nil, capped)
-	a.restartHavingSpent(40 * 24 * time.Hour)
-	a.await("it works", isWorking)
+	inFakeTime(t, 60, func(_ *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		a.restartHavingSpent(40 * 24 * time.Hour)
+		a.await("it works", isWorking)
+	})
 }
 
 func TestARelayThatLearnsTheTimeLateRestsNoLonger(t *testing.T) {
-	long.Only(t)
-	t.Parallel()
-	r := newRig(t, 60)
-	a := r.add(nil, capped)
-	r.silent.Store(true)
-	a.restartHavingSpent(40 * 24 * time.Hour)
-	a.await("it rests", func(s relay.Status) bool { return s.Resting != "" })
-	r.silent.Store(false)
-	a.await("it works", isWorking)
+	inFakeTime(t, 60, func(_ *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		r.silent.Store(true)
+		a.restartHavingSpent(40 * 24 * time.Hour)
+		a.await("it rests", func(s relay.Status) bool { return s.Resting != "" })
+		r.silent.Store(false)
+		a.await("it works", isWorking)
+	})
 }
 
 func TestARelayThatCannotWriteItsTrafficDownSaysSoAndServes(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 60)
-	a, p := r.add(nil, capped), r.parcel(2, 1, 2, 4096, 1)
-	p.store(0, a)
-	eventually(t, "a folder is in the file's place", func() bool {
-		return errors.Join(os.RemoveAll(a.trafficFile()), os.Mkdir(a.trafficFile(), 0o700)) == nil
-	})
-	a.await("it says why it takes no lots", func(s relay.Status) bool {
+	inFakeTime(t, 60, func(t *testing.T, r *rig) {
+		a, p := r.add(nil, capped), r.parcel(2, 1, 2, 4096, 1)
+		p.store(0, a)
+		eventually(t, "a folder is in the file's place", func() bool {
+			return errors.Join(os.RemoveAll(a.trafficFile()), os.Mkdir(a.trafficFile(), 0o700)) == nil
+		})
+		a.await("it says why it takes no lots", func(s relay.Status) bool {
+			check(t, p.read(a, 0))
+			return s.Free == 0 && strings.Contains(s.Trouble, "traffic.json")
+		})
 		check(t, p.read(a, 0))
-		return s.Free == 0 && strings.Contains(s.Trouble, "traffic.json")
+		check(t, os.Remove(a.trafficFile()))
+		a.await("it works", func(s relay.Status) bool { return isWorking(s) && s.Free > 0 })
 	})
-	check(t, p.read(a, 0))
-	check(t, os.Remove(a.trafficFile()))
-	a.await("it works", func(s relay.Status) bool { return isWorking(s) && s.Free > 0 })
 }
 
 func TestTheOperatorsCallsCostNoneOfTheMonth(t *testing.T) {
-	t.Parallel()
-	a := newRig(t, 1).add(nil, capped)
-	before := a.status()
-	for range 200 {
-		a.status()
-	}
-	after := a.status()
-	moved := after.SentBytes + after.ReceivedBytes - before.SentBytes - before.ReceivedBytes
-	if cost := after.MonthBytes - before.MonthBytes; cost > moved/4 || cost < -moved/100 {
-		t.Errorf("calls of %d bytes cost %d", moved, cost)
-	}
+	inFakeTime(t, 1, func(t *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		before := a.status()
+		for range 200 {
+			a.status()
+		}
+		after := a.status()
+		moved := after.SentBytes + after.ReceivedBytes - before.SentBytes - before.ReceivedBytes
+		if cost := after.MonthBytes - before.MonthBytes; cost > moved/4 || cost < -moved/100 {
+			t.Errorf("calls of %d bytes cost %d", moved, cost)
+		}
+	})
 }
 
 func TestARelayJustUnderItsLimitCanStillAskTheTime(t *testing.T) {
-	t.Parallel()
-	a := newRig(t, 60).add(nil, capped)
-	a.restartWith(a.Relay.MonthlyLimit-100, 40*24*time.Hour)
-	a.await("it works", isWorking)
+	inFakeTime(t, 60, func(_ *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		a.restartWith(a.Relay.MonthlyLimit-100, 40*24*time.Hour)
+		a.await("it works", isWorking)
+	})
 }
 
 func TestAnEmptyRelayPastItsLimitDrains(t *testing.T) {
-	t.Parallel()
-	a := newRig(t, 60).add(nil, capped)
-	a.restartHavingSpent(0)
-	_, err := transport.Do(t.Context(), a.rig.client(a.Key), a.Peer, wire.Drain, wire.None{})
-	check(t, err)
-	eventually(t, "it has drained", func() bool { return len(a.ended) > 0 })
-	if err := <-a.ended; !errors.Is(err, relay.ErrDrained) {
-		t.Errorf("it ends with %v", err)
-	}
+	inFakeTime(t, 60, func(t *testing.T, r *rig) {
+		a := r.add(nil, capped)
+		a.restartHavingSpent(0)
+		_, err := transport.Do(t.Context(), a.rig.client(a.Key), a.Peer, wire.Drain, wire.None{})
+		check(t, err)
+		eventually(t, "it has drained", func() bool { return len(a.ended) > 0 })
+		if err := <-a.ended; !errors.Is(err, relay.ErrDrained) {
+			t.Errorf("it ends with %v", err)
+		}
+	})
 }

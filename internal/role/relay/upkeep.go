@@ -25,6 +25,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 		if r.diskIsNew() || r.store.MissingAreBack() {
 			return errShiftOver
 		}
+		r.markLots()
 		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))
 		if trouble != nil {
 			interval = max(troubleProbeInterval, min(probesShare*time.Since(began), time.Minute))
@@ -62,10 +63,21 @@ func (r *relay) tidy(ctx context.Context) error {
 	return nil
 }
 
+// checkFiles withdraws the lots whose files were cut short while the relay was down. Its life goes on by the files'
+// names alone, so no announcement or probe would make it look.
+func (r *relay) checkFiles(ctx context.Context) {
+	for _, id := range r.store.Deliveries() {
+		if stored := r.store.LotsOf(id); stored != nil && ctx.Err() == nil {
+			_, _ = stored.Record() // watchDisk reports a disk that can't tell
+		}
+	}
+}
+
 // checkHeaders reads the headers of the lots that the relay has signed for at its start without reading them. It
 // waits until the keepers have heard of those lots, and then leaves most of the disk's time to other work.
 func (r *relay) checkHeaders(ctx context.Context) error {
 	const share = 8
+	r.checkFiles(ctx)
 	for pause := r.net.Timers.Probe; wait.Sleep(ctx, pause) == nil; {
 		began := time.Now()
 		if !r.store.CheckHeader() {

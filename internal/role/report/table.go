@@ -20,15 +20,15 @@ const tableStart = byteOrderMark + "delivery,title,root,bytes,sender_id,sender_n
 	"recipient_id,recipient_name,recipient_state,percent,key_collected,signed_utc"
 
 // laterColumns are those that a table of the first version lacks.
-const laterColumns = ",sender_member,recipient_member,recipient_kind,version,replaced_by,recipient_has_version,added_by_deputy,revoked_by_deputy\r\n"
+const laterColumns = ",sender_member,recipient_member,recipient_kind,version,replaced_by,recipient_has_version,added_by_deputy,revoked_by_deputy,in_browser,browser_page\r\n"
 
 // CSV returns a row for each recipient. After a team's come those of its other members
-// who may have the files. No cell can act as a formula.
+// who may have the files, or are revoked from it. No cell can act as a formula.
 func (r Report) CSV() ([]byte, error) {
 	var rows [][]string
 	for _, house := range r.Recipients {
 		rows = append(rows, r.row(house, kind(house)))
-		for _, member := range house.Takers() {
+		for _, member := range house.Singled() {
 			if member.ID != house.ID {
 				member.Name = house.Name
 				rows = append(rows, r.row(member, "team_member"))
@@ -71,6 +71,7 @@ func (r Report) row(to account.Recipient, kind string) []string {
 		r.From.String(), cell(r.FromName), formatTime(r.HandedOff), string(r.Standing),
 		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), formatTime(signed),
 		cell(r.FromMember), cell(to.Member), kind, number(r.Version), replacedBy, number(to.HasVersion), deputyCell(to.AddedBy), deputyCell(to.RevokedBy),
+		strconv.FormatBool(to.Browser), cell(to.Page),
 	}
 }
 

@@ -27,6 +27,9 @@ const leastSavedOneIn = 10
 // planPatch returns the patch of the next attempt and completes s.next, or returns nil if all must be uploaded.
 // whole and key are the new version's.
 func (s *send) planPatch(ctx context.Context, whole geometry.Geometry, key crypt.Key) (*patching, error) {
+	if len(s.pages) > 0 {
+		return s.uploadAll("a browser can save only a whole version", nil)
+	}
 	known, base, why, err := s.findBase(ctx)
 	if err != nil || why != "" {
 		return s.uploadAll(why, err)

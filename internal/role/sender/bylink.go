@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
@@ -89,7 +90,7 @@ func TakeLink(ctx context.Context, opts Options) error {
 	owns := s.link.Owner() == s.Home.Key.ID()
 	if !owns {
 		s.Progress.Phase(scanningPhase, 0)
-		if s.source, err = s.Scan(ctx, func(string) {}); err != nil { // the send's own scan warns
+		if s.source, err = s.scanSource(ctx, func(string) {}); err != nil { // the send's own scan warns
 			return err
 		} else if _, err := s.checkLink(ctx); err != nil {
 			return err
@@ -127,7 +128,7 @@ func (s *send) checkLink(ctx context.Context) (wire.Filed, error) {
 	if err := cmp.Or(err, terms.CheckSize(files.ContentBytes())); err != nil {
 		return filed, err
 	}
-	g, err := s.Plan(int64(len(files.Encode())), files.ContentBytes())
+	g, err := s.planOn(roster.New(nil), int64(len(files.Encode())), files.ContentBytes())
 	if err != nil {
 		return filed, err
 	}

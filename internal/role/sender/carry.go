@@ -7,7 +7,7 @@ package sender
 //   - A send declares its version and appoints the deputies, and then looks for revocations. It does so before it
 //     names anyone, since a recipient can collect the key before the handoff. It looks again before the handoff,
 //     since only the naming shows `revoke` the keys of the links. A last look after the handoff is for the `revoke`
-//     of an earlier release, which carries nothing over.
+//     of a deputy who is removed before she can look.
 
 import (
 	"cmp"
@@ -116,7 +116,7 @@ func (s *send) unlisted(all Series) (overridden []revocation) {
 
 // carryOver runs after keys are revoked in known. It revokes the same people and houses in the versions whose sends
 // had not ended before, which is the series as it was then, and warns of the other versions that are still for them.
-func (e Editor) carryOver(ctx context.Context, known *record.Record, before Series, keys []identity.ID) error {
+func (e Editor) carryOver(ctx context.Context, known *record.Record, before, seen Series, keys []identity.ID) error {
 	all, err := e.Series(ctx, known)
 	if err != nil {
 		return err
@@ -130,25 +130,19 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 			err = cmp.Or(err, e.revokeInUnfinished(ctx, other, gone)) // one failure must not leave the others undone
 		}
 	}
-	if err == nil && known.Sender != e.Home.ID() {
-		return e.checkUnseen(ctx, known, before, all, keys)
-	}
-	return err
+	return cmp.Or(err, e.checkUnseen(known, seen, all, keys))
 }
 
-// checkUnseen is for a deputy. If she was removed meanwhile, all may lack versions, and she can't revoke in those.
-func (e Editor) checkUnseen(ctx context.Context, known *record.Record, before, all Series, keys []identity.ID) error {
-	if _, err := e.own(ctx, known.ID); err != nil {
-		return err
-	}
-	versions, _ := e.Outcome.removal()
-	for _, id := range versions {
-		switch other := before.find(id); {
-		case all.find(id) != nil:
-		case other != nil && sendEnded(other, before):
-			e.warnIfStillFor(other, e.behind(before, known, keys))
+// checkUnseen is for a deputy, who has seen a series before her edit. If she was removed meanwhile, all lacks some of
+// those versions, and she can't revoke in them. A send that has begun since carries her revocation over by itself.
+func (e Editor) checkUnseen(known *record.Record, seen, all Series, keys []identity.ID) error {
+	for _, other := range seen.liveBeside(known) {
+		switch {
+		case all.find(other.ID) != nil:
+		case sendEnded(other, seen):
+			e.warnIfStillFor(other, e.behind(seen, known, keys))
 		default:
-			return fault.WithHint(fmt.Errorf("the revocation is in effect in delivery %s, but may not be in its correction %s: you are no longer a deputy of its sender", known.ID.Short(), id.Short()),
+			return fault.WithHint(fmt.Errorf("the revocation is in effect in delivery %s, but may not be in its new version %s: you are no longer a deputy of its sender", known.ID.Short(), other.ID.Short()),
 				"ask the sender to revoke them there")
 		}
 	}

@@ -11,12 +11,11 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/roster"
-	"baton/internal/files/source"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
 )
 
-func newCheck(opts Options, found *source.Source) (*send, error) {
+func newCheck(opts Options, found scanned) (*send, error) {
 	err := opts.normalize()
 	return &send{Options: opts, source: found, dry: true, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}, err
 }
@@ -24,7 +23,7 @@ func newCheck(opts Options, found *source.Source) (*send, error) {
 // Foresee returns who would get the files after a send of found, or the error with which the earlier deliveries
 // would refuse it. It reads no file, so it assumes that files with the same names, sizes and times have the same
 // bytes.
-func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressees, error) {
+func Foresee(ctx context.Context, opts Options, found Found) (Addressees, error) {
 	s, err := newCheck(opts, found)
 	if err != nil {
 		return Addressees{}, err
@@ -47,7 +46,7 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 		if to = addresseesOf(known).with(to.missing(known, false)); checkLive(known) != nil {
 			return nil
 		}
-		return s.warnOfEdits(ctx, known)
+		return cmp.Or(s.checkKeys(known), s.warnOfEdits(ctx, known))
 	})
 	if errors.Is(err, errStartAnew) {
 		if err = s.checkNew(ctx); err == nil && s.link != nil {
@@ -60,7 +59,7 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 
 // CheckNew returns why a new delivery of found would be refused, or would wait for relays that are not there.
 // It does not look at the user's other uploads, or at how full the relays are.
-func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
+func CheckNew(ctx context.Context, opts Options, found Found) error {
 	s, err := newCheck(opts, found)
 	if err != nil {
 		return err
@@ -72,11 +71,11 @@ func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
 	} else if err := s.lookUp(ctx, s.addressees()); err != nil {
 		return err
 	}
-	g, err := s.Plan(int64(len(found.Listing().Encode())), found.Listing().ContentBytes())
+	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) { return s.fetchRoster(ctx) })
 	if err != nil {
 		return err
 	}
-	relays, err := progress.Await(ctx, s.Progress, func() (*roster.Roster, error) { return s.fetchRoster(ctx) })
+	g, err := s.planOn(relays, int64(len(found.Listing().Encode())), found.Listing().ContentBytes())
 	if err != nil {
 		return err
 	}

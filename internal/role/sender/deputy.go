@@ -95,6 +95,10 @@ func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...
 	if len(deputies) == 0 || !TakesDeputies(a) {
 		return nil
 	}
+	deputations, err := progress.Await(ctx, e.Progress, func() (map[identity.ID]record.Deputation, error) { return e.Records.Deputations(ctx, e.Home.ID()) })
+	if err != nil {
+		return err
+	}
 	var p proposal
 	now := e.now(ctx)
 	for _, deputy := range deputies {
@@ -102,7 +106,8 @@ func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...
 		if err != nil {
 			return err
 		}
-		appointment := statement.Appointment{Delivery: a.ID, Time: now.UnixMilli(), Deputy: named, From: e.Home.Member.Name, Member: deputy.Member}
+		date := max(now.UnixMilli(), deputations[named.ID].Time) // an earlier removal must not seem to follow it
+		appointment := statement.Appointment{Delivery: a.ID, Time: date, Deputy: named, From: e.Home.Member.Name, Member: deputy.Member}
 		p.Statements, p.Attachments = append(p.Statements, sign(e, appointment)), append(p.Attachments, wrapped...)
 	}
 	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })

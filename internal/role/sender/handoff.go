@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/remote/quorum"
+	"baton/internal/role/sender/encode"
 )
 
 // errArrived ends an upload of missing copies that nobody waits for any more.
@@ -32,12 +33,12 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 	defer stop()
 	result, err = s.keepUploading(ctx, known)
 	switch {
-	case errors.Is(err, errChanged) && s.unsure, errors.Is(err, errOtherRoots):
+	case errors.Is(err, encode.ErrChanged) && s.unsure, errors.Is(err, errOtherRoots):
 		if known, err = s.read(ctx); err != nil {
 			return Result{}, err
 		}
 		return Result{}, s.pass(known, otherBytes)
-	case errors.Is(err, errChanged):
+	case errors.Is(err, encode.ErrChanged):
 		s.withdraw(ctx)
 	case errors.Is(err, errUnborrowed):
 		return s.giveUpLoan(ctx)
@@ -53,7 +54,7 @@ func (s *send) keepUploading(ctx context.Context, known *record.Record) (Result,
 		result, err := s.uploadAndCount(ctx, known)
 		if errors.Is(err, errTouched) {
 			if touches++; touches > rereads {
-				return Result{}, errChanged
+				return Result{}, encode.ErrChanged
 			} else if err := s.recheckSource(ctx); err != nil {
 				return Result{}, err
 			}

@@ -21,7 +21,7 @@ const quickScan = 2 * time.Second
 // so an unfinished upload continues meanwhile from its saved listing. That is called a head start. Afterwards the
 // run decides what to do as if there had been no head start.
 func (s *send) firstScan(ctx context.Context) error {
-	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil || s.mustStay() {
+	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil || s.mustStay() || s.From != nil {
 		return s.scan(ctx, s.Progress.Warn)
 	}
 	var found *source.Source
@@ -61,7 +61,7 @@ func (s *send) headStart(ctx context.Context) error {
 	} else if err := s.checkRequest(s.attempt, then.Title, then.Note); err != nil {
 		return err
 	}
-	if s.source, err = source.Assume(s.Path, s.scanOptions(nil), then); err != nil {
+	if s.source, err = orNone(source.Assume(s.Path, s.scanOptions(nil), then)); err != nil {
 		return err
 	}
 	s.listing, s.unscanned = encoded, true
@@ -72,7 +72,7 @@ func (s *send) headStart(ctx context.Context) error {
 
 // distrustNewRows makes a later run read back the rows that a head start adds, in case this run is killed.
 func (r *run) distrustNewRows(encoded []delivery.RowSet) error {
-	a, g := r.attempt, r.encoder.g
+	a, g := r.attempt, r.encoder.Geometry
 	mark := *cmp.Or(a.Bookmark, &bookmark{Stamp: a.Stamp, Next: len(encoded)})
 	for stripe, rows := range slices.Backward(encoded[:mark.Next]) {
 		if rows.Len() < g.RowsIn(stripe) {

@@ -29,9 +29,9 @@ func (s *send) checkNamed(all Series) error {
 	return s.unlessAgain(&RevokedError{s.Replaces, Addressees{To: hit.ids(), Links: hit.Links}, text})
 }
 
-// inheritRecipients addresses the send to the recipients of replaced, and names those whom it leaves out. Again
-// lets in only those whom the sender has kept in replaced since an older version revoked them.
-func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, all Series) error {
+// heirs returns the recipients that replaced passes on, and names those whom it leaves out. Again lets in only
+// those whom the sender has kept in replaced since an older version revoked them.
+func (s *send) heirs(ctx context.Context, replaced *record.Record, all Series) (Addressees, error) {
 	current, lapsed := s.editor().withoutLapsed(ctx, replaced, addresseesOf(replaced).Links)
 	for _, line := range lapsed {
 		s.Progress.Warn("the link for " + printable.Text(line.Link) + " has lapsed, so the new version is not for it until you run `baton add`")
@@ -47,15 +47,22 @@ func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, a
 	heirs := heirsOf(current)
 	heirs = heirs.without(heirs.within(barred))
 	withdrawn, err := s.withdrawnAmong(ctx, heirs.ids())
-	if err != nil {
-		return err
-	} else if !withdrawn.empty() {
+	if err == nil && !withdrawn.empty() {
 		s.Progress.Warn("the new version is not for " + withdrawn.describe(s.Home) + ": the network's operator has withdrawn the invite")
 	}
-	if heirs = heirs.except(withdrawn); heirs.empty() {
+	return heirs.except(withdrawn), err
+}
+
+// inheritRecipients addresses the send to the heirs of replaced.
+func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, all Series) error {
+	heirs, err := s.heirs(ctx, replaced, all)
+	if err != nil {
+		return err
+	} else if heirs.empty() {
 		return s.errNoHeirs()
 	}
 	if s.ChangesOnly {
+		heirs = s.withoutBrowsers(heirs, replaced)
 		signers := heirs.signersAmong(replaced)
 		if out := heirs.without(signers); !out.empty() {
 			s.Progress.Warn("the new version is not for " + out.describe(s.Home) + ", who did not sign for the earlier one")
@@ -69,7 +76,7 @@ func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, a
 		return fault.WithHint(fault.Usage.Errorf("a former deputy of yours has added %s, so only you can name them for a new version", hers.describe(s.Home)),
 			"name the new version's recipients with --to; `baton status "+replaced.ID.Short()+"` lists the earlier ones")
 	}
-	return err
+	return cmp.Or(err, s.checkKeys(nil))
 }
 
 // errNoHeirs also names the upload that an earlier run has left, which stays so that someone can be added to it.
@@ -82,14 +89,14 @@ func (s *send) errNoHeirs() error {
 }
 
 // heirsOf returns the recipients that a new version inherits from known. The owner of a link needs no new link,
-// and keeps the link's name as a team of one.
+// and keeps the link's name as a team of one. A browser can receive only by a link, so it gets a new one.
 func heirsOf(known *record.Record) Addressees {
 	heirs := addresseesOf(known)
 	heirs.Links = nil
 	for _, line := range known.Recipients {
 		switch {
 		case line.Revoked || line.Link == "":
-		case line.Owner == identity.ID{}:
+		case line.Owner == identity.ID{} || line.Browser:
 			heirs = heirs.with(Addressees{Links: []string{line.Link}})
 		case !slices.ContainsFunc(heirs.people(), func(p person) bool { return p.id == line.Owner }):
 			heirs.add(person{line.Owner, line.Link})
@@ -120,6 +127,11 @@ func (s *send) addedByFormerDeputies(ctx context.Context, all Series, known *rec
 	for _, key := range added.To {
 		if line, _ := known.Line(key); line.Link != "" {
 			added.Links = append(added.Links, line.Link)
+		}
+		for _, owned := range known.Lines(key) {
+			if owned.Browser {
+				added.Links = append(added.Links, owned.Link)
+			}
 		}
 	}
 	return added, err
@@ -198,7 +210,7 @@ func (s *send) address(to Addressees) { s.To, s.Teams, s.ToLinks = to.To, to.Tea
 // adoptHeirs gives a rerun the recipients and the links' terms that its attempt has inherited. They are inherited
 // only once, in the first run.
 func (s *send) adoptHeirs(a *attempt) {
-	if a.Edition == nil {
+	if s.pages = a.Pages; a.Edition == nil {
 		return
 	}
 	if s.protectLinks(a.LinkTerms); a.Edition.Heirs != nil {

@@ -74,7 +74,7 @@ func checkRelays(offer admission.Offer, relays *roster.Roster) error {
 func (r *run) explainRefusal(ctx context.Context, refusal error) error {
 	terms := r.attempt.terms()
 	relays, err := r.fetchRoster(ctx)
-	if err == nil && fault.LacksRelays(checkRelays(admission.Offer{Geometry: terms.Geometry, Copies: terms.Copies, Holders: terms.Holders}, relays)) {
+	if err == nil && fault.LacksRelays(checkRelays(admission.Offer{Geometry: terms.Geometry, Copies: terms.Copies, Holders: terms.Holders}, relays.Taking(terms.Format))) {
 		return fault.ForLackOfRelays(refusal)
 	}
 	return refusal

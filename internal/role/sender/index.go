@@ -82,6 +82,9 @@ func withOwnName(place, resolved, typed string) string {
 }
 
 func (o *Options) withPaths(resolve func(path string) string) *Options {
+	if o.From != nil {
+		return o
+	}
 	direct := *o
 	direct.Parts = nil
 	for _, part := range o.Parts {
@@ -138,7 +141,10 @@ func (o *Options) readIndex() (index, error) {
 }
 
 func newestFirst(a, b *attempt) int {
-	return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(b.terms().Time, a.terms().Time))
+	if a.Serial != b.Serial { // the terms take long to decode
+		return cmp.Compare(b.Serial, a.Serial)
+	}
+	return cmp.Compare(b.terms().Time, a.terms().Time)
 }
 
 // parseJournalDir returns the key and the delivery id in the name of a journal's folder. Earlier releases put no
@@ -154,6 +160,8 @@ func parseJournalDir(dir string) (_ key, _ delivery.ID, hasID bool) {
 func (s *send) findEarlier() error {
 	all, err := s.readIndex()
 	if err != nil {
+		return err
+	} else if s.keyChanges, err = s.Home.KeyChanges(); err != nil {
 		return err
 	}
 	keys, onDrives := s.keysInPlace(), s.keyOnDrives()

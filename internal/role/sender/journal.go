@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,12 +15,10 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
-	"baton/internal/core/patch"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
-	"baton/internal/files/source"
+	"baton/internal/role/sender/encode"
 	"baton/internal/system/disk"
 )
 
@@ -47,6 +44,7 @@ type attempt struct {
 	Overridden []overridden `cbor:",omitempty"` // see [send.settle]
 
 	LinkTerms LinkTerms `cbor:",omitzero"`  // of its first request
+	Pages     pages     `cbor:",omitempty"` // of its links
 	Edition   *edition  `cbor:",omitempty"` // if it replaces a delivery
 
 	Mounts    [][]byte    `cbor:",omitempty"` // the source's mount points
@@ -85,7 +83,7 @@ func stringsOf(paths [][]byte) (all []string) {
 }
 
 // note records the fingerprint and mount points of a source that is known to give the attempt's bytes.
-func (a *attempt) note(s *source.Source) {
+func (a *attempt) note(s scanned) {
 	a.Stamp, a.Bookmark, a.Mounts = s.Fingerprint(), nil, bytesOf(s.MountPoints())
 }
 
@@ -96,8 +94,7 @@ type journal struct {
 	disk   disk.Disk
 	dir    string
 	unlock func()
-	id     delivery.ID
-	hashes disk.File // a checksum and the hashes of each row, at the row's place; after all rows, their pieces' fingerprints in the same way
+	rows   *encode.Journal
 	relays disk.File // ids, end to end
 }
 
@@ -107,12 +104,8 @@ func openJournal(d disk.Disk, a *attempt, what string) (*journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{disk: d, dir: dir, id: a.id(), unlock: unlock}
-	j.hashes, err = d.FS().OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err == nil {
-		err = disk.UncachePath(j.hashes.Name())
-	}
-	if err == nil {
+	j := &journal{disk: d, dir: dir, unlock: unlock}
+	if j.rows, err = encode.OpenJournal(d, dir, a.id()); err == nil {
 		j.relays, err = d.FS().OpenFile(filepath.Join(dir, "relays"), os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if err != nil {
@@ -128,10 +121,11 @@ func (j *journal) close() {
 }
 
 func (j *journal) closeFiles() {
-	for _, file := range []disk.File{j.hashes, j.relays} {
-		if file != nil {
-			_ = file.Close() // what matters was synced
-		}
+	if j.rows != nil {
+		j.rows.Close()
+	}
+	if j.relays != nil {
+		_ = j.relays.Close() // they are only hints
 	}
 }
 
@@ -153,7 +147,7 @@ func (j *journal) remove() error {
 		return fault.Local.Wrap(err)
 	}
 	if j.disk.FS().SyncDir(j.dir) == nil {
-		_, _ = j.disk.FS().Remove(j.hashes.Name()), os.RemoveAll(j.dir) // leftover files are harmless
+		_, _ = j.rows.Remove(), os.RemoveAll(j.dir) // leftover files are harmless
 	}
 	return nil
 }
@@ -194,7 +188,7 @@ func (j *journal) begin(a *attempt) (saved func() error) {
 }
 
 func (j *journal) forgetRows() error {
-	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0), j.forgetList()))
+	return fault.Local.Wrap(errors.Join(j.rows.Forget(), j.relays.Truncate(0)))
 }
 
 func (j *journal) save(a *attempt) error { return a.save(j.disk) }
@@ -218,78 +212,6 @@ func (a *attempt) encode() []byte {
 func (a *attempt) isIntact(data []byte) bool {
 	return a.Sum == digest.Hash{} || a.Sum == digest.Sum("attempt", bytes.Replace(data, a.Sum[:], blankSum[:], 1))
 }
-
-func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }
-
-// entrySum returns an entry's checksum. It covers the delivery id, since a power cut can bring back the rows of an
-// earlier attempt.
-func (j *journal) entrySum(purpose string, row int, data []byte) digest.Hash {
-	return digest.Sum(purpose, j.id[:], digest.Number(row), data)
-}
-
-// putEntry writes one of the entries of equal length that begin at start.
-func (j *journal) putEntry(purpose string, start int64, row int, data []byte) error {
-	sum := j.entrySum(purpose, row, data)
-	_, err := j.hashes.WriteAt(append(sum[:], data...), start+int64(row)*int64(digest.Size+len(data)))
-	return fault.Local.Wrap(err)
-}
-
-// entry returns what putEntry wrote, or nil if it wrote nothing that survived.
-func (j *journal) entry(purpose string, start int64, row, length int) ([]byte, error) {
-	entry := make([]byte, digest.Size+length)
-	if _, err := j.hashes.ReadAt(entry, start+int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) && !disk.Lost(err) {
-		return nil, fault.Local.Wrap(err)
-	}
-	if sum := j.entrySum(purpose, row, entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
-		return nil, nil
-	}
-	return entry[digest.Size:], nil
-}
-
-// putRow notes the piece hashes of a package row. They are safe from a kill at
-// once, and from a power cut after sync.
-func (j *journal) putRow(row int, hashes []digest.Hash) error {
-	return j.putEntry("journal row", 0, row, digest.Join(hashes))
-}
-
-// row returns what putRow noted, or nil if it noted nothing that survived.
-func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
-	joined, err := j.entry("journal row", 0, row, g.Width()*digest.Size)
-	if joined == nil {
-		return nil, err
-	}
-	return digest.Split(joined)
-}
-
-func printsStart(g geometry.Geometry) int64 { return int64(g.Rows()) * int64(rowEntryBytes(g)) }
-
-// putPrints records the fingerprint of each data piece of a row, bound to the row's hashes.
-func (j *journal) putPrints(g geometry.Geometry, row int, hashes []digest.Hash, prints patch.Index) error {
-	of := j.entrySum("journal row", row, digest.Join(hashes))
-	return j.putEntry("journal prints", printsStart(g), row, append(of[:], prints...))
-}
-
-// prints returns what putPrints noted for the row's present hashes, or nil.
-func (j *journal) prints(g geometry.Geometry, row int) (patch.Index, error) {
-	hashes, err := j.row(g, row)
-	if hashes == nil {
-		return nil, err
-	}
-	of := j.entrySum("journal row", row, digest.Join(hashes))
-	entry, err := j.entry("journal prints", printsStart(g), row, digest.Size+g.Data*patch.PrintBytes)
-	prints, fits := bytes.CutPrefix(entry, of[:])
-	if !fits {
-		return nil, err
-	}
-	return prints, nil
-}
-
-// errLost is the error for a row that [journal.putRow] has written but [journal.row] can't find.
-func (j *journal) errLost() error {
-	return fault.Local.Errorf("%s lost what was written to it", j.hashes.Name())
-}
-
-func (j *journal) sync() error { return fault.Local.Wrap(j.hashes.Sync()) }
 
 // putRelay notes the nth relay that this attempt has used.
 func (j *journal) putRelay(n int, id identity.ID) error {

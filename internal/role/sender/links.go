@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -22,38 +23,57 @@ import (
 // aboutTime bounds the query for the program's download address. A link works without that address.
 const aboutTime = 3 * time.Second
 
-// LinkTerms restrict who can use a share link. Both fields are fixed when the link is issued.
+// LinkTerms restrict who can use a share link. They are fixed when the link is issued.
 type LinkTerms struct {
 	Expires time.Duration `cbor:",omitempty"` // it lapses unless it is used in that time; 0 is never
 	Locked  bool          `cbor:",omitempty"` // it needs a passphrase
+	Page    string        `cbor:",omitempty"` // on which a browser may use it: an address, [NetworksPage] or ""
 }
 
 // Check reports whether a command can have the terms.
 func (t LinkTerms) Check(mayIssueLinks bool) error {
-	if t.Expires < 0 {
+	switch {
+	case t.Expires < 0:
 		return fault.Usage.Errorf("the time in which a link lapses can't be negative")
-	} else if t != (LinkTerms{}) && !mayIssueLinks {
+	case t.Page != "" && !mayIssueLinks:
+		return fault.Usage.Errorf("--browser and --browser-page are for links, and none is named with --to-link")
+	case t != (LinkTerms{}) && !mayIssueLinks:
 		return fault.Usage.Errorf("--link-expires and --link-passphrase are for links, and none is named with --to-link")
+	case t.Page != "" && t.Page != NetworksPage:
+		_, err := network.ParsePage(t.Page)
+		return err
 	}
 	return nil
 }
 
-// and returns the weakest terms that are as strict as both t and other.
+// and returns the weakest terms that are as strict as both t and other. They have no page.
 func (t LinkTerms) and(other LinkTerms) LinkTerms {
-	return LinkTerms{min(cmp.Or(t.Expires, other.Expires), cmp.Or(other.Expires, t.Expires)), t.Locked || other.Locked}
+	return LinkTerms{Expires: min(cmp.Or(t.Expires, other.Expires), cmp.Or(other.Expires, t.Expires)), Locked: t.Locked || other.Locked}
 }
 
-// flags returns the flags that ask for t.
-func (t LinkTerms) flags() string {
-	var flags []string
+// allowsPage reports whether a link that was issued with page is what t asks for.
+func (t LinkTerms) allowsPage(page string) bool {
+	asked, _ := network.ParsePage(t.Page) // "" unless it is an address
+	return t.Page == "" || page != "" && (t.Page == NetworksPage || asked == page)
+}
+
+// Flags returns the arguments that ask for t.
+func (t LinkTerms) Flags() (flags []string) {
 	if t.Expires != 0 {
-		flags = append(flags, "--link-expires "+retentionText(t.Expires))
+		flags = append(flags, "--link-expires", retentionText(t.Expires))
 	}
 	if t.Locked {
 		flags = append(flags, "--link-passphrase")
 	}
-	return strings.Join(flags, " ")
+	if t.Page == NetworksPage {
+		flags = append(flags, "--browser")
+	} else if t.Page != "" {
+		flags = append(flags, "--browser-page", t.Page)
+	}
+	return flags
 }
+
+func (t LinkTerms) flags() string { return strings.Join(t.Flags(), " ") }
 
 // A Link is a share link: the secret with which someone who has not joined the network receives a delivery.
 type Link struct {
@@ -61,6 +81,7 @@ type Link struct {
 	Passphrase   string      // "" if it needs none
 	Owner        identity.ID // who has used it, if anyone has
 	Lapses       time.Time   // zero if it never does, or that is not known
+	Page         string      // where Secret opens in a browser, or ""
 	ProgramURL   string      // "" if the operator has not stated one
 }
 
@@ -115,17 +136,28 @@ func (e Editor) linkKeys(id delivery.ID, name string, issue int) (plain, locked 
 func (e Editor) termsOf(link entry) LinkTerms {
 	for issue := range linksOf(link.in, link.Link) {
 		if plain, _ := e.linkKeys(link.in.ID, link.Link, issue); plain.ID() == link.ID {
-			return LinkTerms{Expires: link.in.LinkLimit(link.Recipient)}
+			return LinkTerms{Expires: link.in.LinkLimit(link.Recipient), Page: link.Page}
 		}
 	}
-	return LinkTerms{link.in.LinkLimit(link.Recipient), true}
+	return LinkTerms{link.in.LinkLimit(link.Recipient), true, link.Page}
 }
 
-// LastTerms returns the terms of the last link that a delivery has had under name.
+// TermsOf returns those of a link in known.
+func (e Editor) TermsOf(known *record.Record, link record.Recipient) LinkTerms {
+	return e.termsOf(entry{link, known})
+}
+
+// LastTerms returns the terms of the last link that a delivery has had under name, or else an earlier version.
 func (e Editor) LastTerms(ctx context.Context, id delivery.ID, name string) (terms LinkTerms, _ error) {
 	known, err := e.own(ctx, id)
-	for _, line := range linksOf(known, name) {
-		terms = e.termsOf(entry{line, known})
+	if err != nil {
+		return terms, err
+	}
+	all, err := e.Series(ctx, known)
+	for _, version := range all[:slices.Index(all, known)+1] {
+		for _, line := range linksOf(version, name) {
+			terms = e.termsOf(entry{line, version})
+		}
 	}
 	return terms, err
 }
@@ -139,7 +171,7 @@ func (e Editor) checkLinks(known *record.Record, names []string) error {
 		var refusal error
 		if e.issuedByAnother(known, name) {
 			refusal = fault.Usage.Errorf("a colleague has issued the link for %s, and nobody else can show it", printable.Text(name))
-		} else if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != known.LinkLimit(line)) {
+		} else if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != known.LinkLimit(line) || !t.allowsPage(line.Page)) {
 			refusal = fault.Usage.Errorf("the link for %s is issued already, with other terms", printable.Text(name))
 		}
 		if refusal != nil {
@@ -155,7 +187,7 @@ func (e Editor) howToReplace(known *record.Record, name string) string {
 	terms := e.LinkTerms
 	for _, line := range linksOf(known, name) {
 		if present := e.termsOf(entry{line, known}); !line.Revoked {
-			terms = LinkTerms{cmp.Or(terms.Expires, present.Expires), terms.Locked || present.Locked}
+			terms = LinkTerms{cmp.Or(terms.Expires, present.Expires), terms.Locked || present.Locked, cmp.Or(terms.Page, present.Page)}
 		}
 	}
 	steps := "revoke the link, and add it again"
@@ -261,9 +293,10 @@ func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record,
 	if len(names) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, aboutTime)
+	learn := sync.OnceFunc(func() { _ = e.learnGateways(ctx) }) // else the links name the gateways that were last seen
+	asking, cancel := context.WithTimeout(ctx, aboutTime)
 	defer cancel()
-	programURL, err := e.Records.AboutLinks(ctx)
+	programURL, err := e.Records.AboutLinks(asking)
 	if errors.Is(err, transport.ErrOlder) {
 		e.Progress.Warn("this network's record nodes run an older baton, so a house that has not joined may be unable to use its link until the operator upgrades them")
 	}
@@ -274,13 +307,19 @@ func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record,
 		}
 		key := e.linkKey(id, known, name)
 		link.Seed = key.Seed()
-		issued := Link{Name: name, Secret: link.Secret(), Passphrase: key.passphrase, ProgramURL: programURL}
+		issued := Link{Name: name, Secret: link.Secret(), Passphrase: key.passphrase, Page: e.pages[name], ProgramURL: programURL}
 		if key.passphrase != "" {
 			issued.Secret = link.LockedSecret(key.passphrase)
 		}
 		if known != nil {
-			line, _ := known.Line(key.ID())
-			issued.Owner, issued.Lapses = line.Owner, known.LinkLapses(line)
+			line, named := known.Line(key.ID())
+			if issued.Owner, issued.Lapses = line.Owner, known.LinkLapses(line); named {
+				issued.Page = line.Page
+			}
+		}
+		if issued.Page != "" {
+			learn()
+			issued.Secret = e.Home.Network.BrowserLink(issued.Page, issued.Secret)
 		}
 		all = append(all, issued)
 	}

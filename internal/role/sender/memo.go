@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"context"
 	"os"
 
@@ -11,6 +10,8 @@ import (
 	"baton/internal/core/opening"
 	"baton/internal/core/patch"
 	"baton/internal/home/memo"
+	"baton/internal/home/note"
+	"baton/internal/role/sender/encode"
 )
 
 // A memoWriter writes the delivery's memo during the upload. The memo ties a later proof to the files, which the
@@ -21,21 +22,23 @@ type memoWriter struct {
 	writing errgroup.Group
 }
 
-// beginMemo starts to keep the attempt's listing, and the patterns of what it leaves out.
+// beginMemo starts to keep the attempt's listing, its paths, and the patterns of what it leaves out.
 func (s *send) beginMemo() *memoWriter {
 	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
 	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
-	then, _ := readNote[excluded](s.Home, memo.Kind, w.id.String(), excludedFile)
+	from := s.sources()
+	w.writing.Go(func() error { return note.Write(s.Home, memo.Kind, w.id.String(), sourcesFile, from) })
+	then, _ := note.Read[excluded](s.Home, memo.Kind, w.id.String(), excludedFile)
 	if patterns := s.patterns(); then.givesWayTo(s.Exclude) {
-		w.writing.Go(func() error { return writeNote(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
+		w.writing.Go(func() error { return note.Write(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
 	}
 	return w
 }
 
 // keepLock saves the memo's [opening.Lock], and the piece index for a later version. Call it once all rows are
 // read: any sooner, the seeks for the lock's sample would slow a spinning disk.
-func (w *memoWriter) keepLock(e *encoder) {
-	contents, g, p := e.contents, e.g, w.send.patch
+func (w *memoWriter) keepLock(e *encode.Encoder) {
+	contents, g, p := e.Contents, e.Geometry, w.send.patch
 	if p != nil {
 		contents, g = w.send.planned(), p.Whole
 	}
@@ -43,7 +46,7 @@ func (w *memoWriter) keepLock(e *encoder) {
 		var index patch.Index
 		if p != nil {
 			index = p.index
-		} else if index, err = e.index(); err != nil {
+		} else if index, err = e.Index(); err != nil {
 			return err
 		} else {
 			w.write(func(m *memo.Memo) error { return m.KeepIndex(index) })
@@ -59,29 +62,16 @@ func (w *memoWriter) keepLock(e *encoder) {
 	})
 }
 
-// index returns the fingerprints of all data pieces.
-func (e *encoder) index() (patch.Index, error) {
-	all := patch.NewIndex(e.g.Rows() * e.g.Data)[:0]
-	for row := range e.g.Rows() {
-		prints, err := e.journal.prints(e.g, row)
-		if prints == nil {
-			return nil, cmp.Or(err, e.journal.errLost())
-		}
-		all = append(all, prints...)
-	}
-	return all, nil
-}
-
 // sumRest reads the rows again whose fingerprints the journal lacks, after a power cut or an upgrade.
-func (s *send) sumRest(ctx context.Context, e *encoder) error {
-	lacking, err := e.encodedRows()
+func (s *send) sumRest(ctx context.Context, e *encode.Encoder) error {
+	lacking, err := e.EncodedRows()
 	if err != nil {
 		return err
 	}
 	for stripe, encoded := range lacking {
 		lacking[stripe] = delivery.RowSet{}
 		for row := range encoded.All() {
-			if prints, err := e.journal.prints(e.g, e.g.FirstRow(stripe)+row); err != nil {
+			if prints, err := e.Journal.Prints(e.Geometry, e.Geometry.FirstRow(stripe)+row); err != nil {
 				return err
 			} else if prints == nil {
 				lacking[stripe].Add(row)
@@ -105,7 +95,7 @@ func (w *memoWriter) write(keep func(*memo.Memo) error) {
 func (w *memoWriter) end(handedOff bool) {
 	s := w.send
 	if err := w.writing.Wait(); handedOff && err != nil {
-		s.Progress.Warn("this home won't be able to save a proof with the files, or to send only a correction's changes: " + err.Error())
+		s.Progress.Warn("this home won't be able to save a proof with the files, or to send only a new version's changes: " + err.Error())
 	} else if s.discarded == w.id {
 		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // leftover files are harmless
 	}

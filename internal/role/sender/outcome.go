@@ -2,129 +2,91 @@ package sender
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
 	"sync"
-	"time"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
-	"baton/internal/core/wire"
+	"baton/internal/core/statement"
 )
 
-// An Outcome keeps what editors know of their changes, since a deputy who is removed can't read the record
-// again. A nil Outcome keeps nothing.
+// An Outcome keeps what a deputy has read and written, since she can't read a record again once she is removed. Her
+// removal undoes no write. A nil Outcome keeps nothing.
 type Outcome struct {
-	mu       sync.Mutex
-	traces   map[delivery.ID]trace
-	versions []delivery.ID // see [wire.LastEdit]
-	removed  bool
+	mu     sync.Mutex
+	traces map[delivery.ID]*trace
 }
 
 // A trace is what a deputy has seen of one delivery, and done to it.
 type trace struct {
 	read    *record.Set
-	seen    *record.Record
-	unseen  []digest.Hash // her statements since then
-	changed bool
+	written []record.Entry
+	removed bool // a read after her write was refused
 }
 
-func (o *Outcome) trace(id delivery.ID) trace {
+// edit calls change with a delivery's trace, and returns a copy of the result.
+func (o *Outcome) edit(id delivery.ID, change func(*trace)) trace {
 	if o == nil {
 		return trace{}
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.traces[id]
-}
-
-func (o *Outcome) edit(id delivery.ID, change func(*trace)) {
-	if o == nil {
-		return
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	if o.traces == nil {
-		o.traces = map[delivery.ID]trace{}
+		o.traces = map[delivery.ID]*trace{}
 	}
-	t := o.traces[id]
-	change(&t)
-	o.traces[id] = t
+	if o.traces[id] == nil {
+		o.traces[id] = &trace{}
+	}
+	change(o.traces[id])
+	return *o.traces[id]
 }
 
 // Changed reports whether a change to a delivery is on record.
-func (o *Outcome) Changed(id delivery.ID) bool { return o.trace(id).changed }
+func (o *Outcome) Changed(id delivery.ID) bool { return o.edit(id, func(*trace) {}).written != nil }
 
-// After returns the record as a deputy last saw it, or nil if it lacks a change of hers.
-func (o *Outcome) After(id delivery.ID) *record.Record {
-	if t := o.trace(id); t.unseen == nil {
-		return t.seen
+func (o *Outcome) removed(id delivery.ID) bool { return o.edit(id, func(*trace) {}).removed }
+
+// LastSeen returns the record as a deputy last read it, with her changes. It is nil if she has made none.
+func (e Editor) LastSeen(ctx context.Context, id delivery.ID) *record.Record {
+	t := e.Outcome.edit(id, func(*trace) {})
+	if t.written == nil || t.read == nil {
+		return nil
 	}
-	return nil
-}
-
-func (o *Outcome) noteChange(id delivery.ID, statements []signed.Message) {
-	o.edit(id, func(t *trace) {
-		t.changed = true
-		for _, m := range statements {
-			t.unseen = append(t.unseen, m.Hash())
-		}
-	})
-}
-
-// removal reports whether the user has been removed as a deputy since her change, and which versions were live then.
-func (o *Outcome) removal() (versions []delivery.ID, removed bool) {
-	if o == nil {
-		return nil, false
+	set, err := t.read.Add(t.written...)
+	if err != nil {
+		return nil
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.versions, o.removed
+	known := set.Record()
+	if set != t.read && !known.ExpiresAt.IsZero() && slices.ContainsFunc(t.written, setsExpiry) { // she lacks its timestamps
+		known.ExpiresAt = e.now(ctx).Add(known.Expires)
+	}
+	return known
 }
 
-// settleTimeout bounds a deputy's wait for the end of her removal. That command may have died.
-const settleTimeout = time.Minute
+func setsExpiry(e record.Entry) bool {
+	amendment, err := signed.Decode[statement.Amendment](e.Statement)
+	return err == nil && amendment.Expires != nil
+}
 
-// afterRead passes on the result of a read. If it shows that a deputy has been removed since her change, afterRead
-// asks what has become of the change, and returns the record that she last saw, with the change.
+// afterRead passes on the result of a read, or [Editor.LastSeen] if a deputy has been removed since her change.
 func (e Editor) afterRead(ctx context.Context, id delivery.ID, known *record.Record, unread error) (*record.Record, error) {
-	t := e.Outcome.trace(id)
 	if unread == nil && known.Sender != e.Home.ID() {
-		e.Outcome.edit(id, func(t *trace) { t.read, t.seen, t.unseen = e.Records.LastSet(id), known, nil })
-	}
-	if !fault.NotFound.Has(unread) || !t.changed || t.read == nil || t.read.Len() == 0 {
-		return known, unread
-	} else if _, removed := e.Outcome.removal(); removed && t.unseen == nil {
-		return t.seen, nil
-	}
-	var last wire.LastEdit
-	began := time.Now()
-	mayBeUndone := errors.New("may yet overrule it")
-	err := e.Progress.Retry(ctx, func() (err error) {
-		if known, last, err = e.Records.LastEdit(ctx, t.read, t.unseen); err != nil || !last.Unsettled || last.Undone || t.unseen == nil || known.Cancelled {
-			return err
-		} else if time.Since(began) < settleTimeout {
-			return fault.Later.Errorf("the sender is removing you as a deputy, and may overrule your change")
+		e.Outcome.edit(id, func(t *trace) { t.read = e.Records.LastSet(id) })
+	} else if fault.NotFound.Has(unread) {
+		if seen := e.LastSeen(ctx, id); seen != nil {
+			e.Outcome.edit(id, func(t *trace) { t.removed = true })
+			return seen, nil
 		}
-		return mayBeUndone
-	})
-	switch {
-	case errors.Is(err, mayBeUndone):
-		return nil, fault.WithHint(fmt.Errorf("your change to delivery %s is on record, but you are no longer a deputy of its sender, whose unfinished `baton deputy remove` %w", id.Short(), err),
-			"ask the sender to look at `baton status`")
-	case fault.Later.Has(err):
-		return nil, fmt.Errorf("your change to delivery %s is on record: %w", id.Short(), err)
-	case err != nil: // the record nodes are too old to say, or she is withdrawn
-		return nil, unread
-	case last.Undone:
-		return nil, fmt.Errorf("your change to delivery %s is not in effect: you are no longer a deputy of its sender, who has overruled it", id.Short())
 	}
-	e.Outcome.edit(id, func(t *trace) {
-		t.seen, t.unseen = known, nil
-		e.Outcome.versions, e.Outcome.removed = last.Versions, true
-	})
-	return known, nil
+	return known, unread
+}
+
+// seenAsDeputy returns the series that a deputy can read before her edit, and nil for anyone else.
+func (e Editor) seenAsDeputy(ctx context.Context, known *record.Record) (Series, error) {
+	if !known.Appointed(e.Home.ID()) {
+		return nil, nil
+	}
+	return e.Series(ctx, known)
 }

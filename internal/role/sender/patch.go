@@ -22,8 +22,10 @@ import (
 	"baton/internal/core/opening"
 	"baton/internal/core/patch"
 	"baton/internal/core/statement"
+	"baton/internal/files/endpoint"
 	"baton/internal/files/tree"
 	"baton/internal/home/memo"
+	"baton/internal/role/sender/encode"
 	"baton/internal/system/buffer"
 )
 
@@ -57,7 +59,7 @@ func (a *attempt) bytes() int64 {
 }
 
 // contents returns what the attempt's pieces hold after the listing.
-func (s *send) contents() contents {
+func (s *send) contents() endpoint.Reader {
 	if s.patch == nil {
 		return s.source
 	}
@@ -68,24 +70,18 @@ func (s *send) contents() contents {
 type carried struct {
 	recipe  []byte
 	places  patch.Map
-	version contents
+	version endpoint.Reader
 }
 
 func (c carried) ReadAt(p []byte, off int64) error {
 	copy(p, c.recipe[min(off, int64(len(c.recipe))):])
-	off -= int64(len(c.recipe))
-	for part := range c.places.Within(listing.Range{Off: off, Length: int64(len(p))}) {
-		if err := c.version.ReadAt(p[part.Off-off:][:part.Length], part.At); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.places.Read(c.version.ReadAt, p, off-int64(len(c.recipe)))
 }
 
-// planned reads the contents of the whole new version. It gives the bytes from which the patch was made, or errChanged.
+// planned reads the contents of the whole new version. It gives the bytes from which the patch was made, or [encode.ErrChanged].
 type planned struct {
 	*patching
-	source contents
+	source endpoint.Reader
 	rooms  *sync.Pool
 }
 
@@ -115,13 +111,13 @@ func (v planned) read(index int, hasRead func(), use func(plain []byte, off int6
 		return err
 	}
 	if hasRead(); opening.PieceSum(plain) != v.index.At(index).Sum {
-		return errChanged
+		return encode.ErrChanged
 	}
 	use(plain, span.Offset)
 	return nil
 }
 
-// compareWhole returns errChanged unless the chosen parts of the source are as the patch has them. The journal's
+// compareWhole returns [encode.ErrChanged] unless the chosen parts of the source are as the patch has them. The journal's
 // rows don't show that, since they hold only what is new.
 func (s *send) compareWhole(ctx context.Context, chosen func(listing.Range) bool) error {
 	if s.patch == nil {
@@ -172,7 +168,7 @@ func (s *send) readForPatch(ctx context.Context, whole geometry.Geometry, key cr
 	s.Progress.Phase("finding what has changed", whole.ContentBytes)
 	pieces, search := whole.Rows()*whole.Data, patch.NewSearch(base)
 	hashes, index := make([]byte, pieces*digest.Size), patch.NewIndex(pieces)
-	e, rooms := &encoder{g: whole, key: key, listing: s.listing, contents: s.source}, roomsOf(whole)
+	e, rooms := &encode.Encoder{Geometry: whole, Key: key, Listing: s.listing, Contents: s.source}, roomsOf(whole)
 	var matches []patch.Match
 	var searching errgroup.Group
 	var window, spare []byte // the bytes from start on, and the room for the next
@@ -183,10 +179,10 @@ func (s *send) readForPatch(ctx context.Context, whole geometry.Geometry, key cr
 		dropped := max(len(window)-search.Overlap(), 0)
 		start += int64(dropped)
 		window, spare = append(slices.Grow(spare[:0], int(end-start)), window[dropped:]...)[:end-start], window
-		err := e.reader.Row(count, func(at int, hasRead func()) error {
+		err := e.Reader.Row(count, func(at int, hasRead func()) error {
 			room := rooms.Get().(*[]byte)
 			defer rooms.Put(room)
-			one, err := e.sealInto(ctx, *room, first+at, func(part []byte, off int64) {
+			one, err := e.SealInto(ctx, *room, first+at, func(part []byte, off int64) {
 				if hasRead(); len(part) > 0 {
 					s.Progress.Advance(int64(copy(window[off-start:], part)))
 				}
@@ -211,7 +207,7 @@ func (s *send) readForPatch(ctx context.Context, whole geometry.Geometry, key cr
 
 // confirmed returns the matches whose bytes really are in base. data has their bytes, and begins at start.
 func confirmed(base patch.Base, matches []patch.Match, data []byte, start int64) []patch.Match {
-	_ = inParallel(len(matches), func(i int) error { // which gives no error
+	_ = encode.InParallel(len(matches), func(i int) error { // which gives no error
 		if m := matches[i]; !base.Confirms(m, data[m.At-start:][:m.Length]) {
 			matches[i] = patch.Match{}
 		}
@@ -234,7 +230,7 @@ func (s *send) keepPatch(a *attempt, p *patching) error {
 	return errors.Join(m.KeepRecipe(p.Encode()), m.KeepIndex(p.index), m.KeepLender(p.lender), m.KeepWholeRoots(digest.Join(roots)))
 }
 
-// resumePatch sets s.patch to the attempt's. It returns errChanged if the home has lost the patch, or has another.
+// resumePatch sets s.patch to the attempt's. It returns [encode.ErrChanged] if the home has lost the patch, or has another.
 func (s *send) resumePatch() error {
 	stated := s.attempt.patch()
 	if stated == nil || s.patch != nil {
@@ -247,12 +243,12 @@ func (s *send) resumePatch() error {
 	}
 	p := &patching{recipe: m.Recipe(), index: m.Index(), lender: m.Lender()}
 	if p.Patch, err = patch.Decode(stated.Whole, p.recipe); err != nil || !p.index.Fits(stated.Whole) || merkle.Root(id, p.LotRoots(id)) != stated.Root {
-		return errChanged
+		return encode.ErrChanged
 	}
 	if stated.Borrows() {
 		lender, err := stated.OpenLender(s.Home.Network, s.Home.ID(), p.lender)
 		if err != nil {
-			return errChanged
+			return encode.ErrChanged
 		}
 		p.recipe = p.EncodeWithKeys(lender.Geometry, crypt.PackageKey(s.Home.Key, lender.Salt))
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/home/note"
 )
 
 // accountKind is the home's folder for what it knows of the key's deliveries beside their journals.
@@ -44,7 +45,7 @@ func settledFile(id delivery.ID) string { return "settled-" + id.String() }
 
 // settled returns those who are revoked in a pathless delivery, and for whom the user has given Again since.
 func (s *send) settled(id delivery.ID) Addressees {
-	who, _ := readNote[Addressees](s.Home, accountKind, s.Home.ID().String(), settledFile(id))
+	who, _ := note.Read[Addressees](s.Home, accountKind, s.Home.ID().String(), settledFile(id))
 	return who
 }
 
@@ -57,7 +58,7 @@ type overridden struct {
 // settle runs after the handoff, so that a send which fails settles nothing.
 func (s *send) settle() {
 	for _, o := range s.attempt.Overridden {
-		_ = writeNote(s.Home, accountKind, s.Home.ID().String(), settledFile(o.In), s.settled(o.In).with(o.Who)) // at worst --again is needed once more
+		_ = note.Write(s.Home, accountKind, s.Home.ID().String(), settledFile(o.In), s.settled(o.In).with(o.Who)) // at worst --again is needed once more
 	}
 	s.attempt.Overridden = nil
 }

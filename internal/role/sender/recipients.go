@@ -50,6 +50,7 @@ func lookUp(ctx context.Context, find func(context.Context, identity.ID) (quorum
 type naming struct {
 	quorum.User
 	team, link string
+	page       string           // of a link
 	lapse      time.Duration    // of a link
 	namedIn    *record.Record   // of a link that is named again, and must lapse when it would have
 	patch      *statement.Patch // the delivery's patch, or nil
@@ -62,10 +63,10 @@ func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, user
 	}
 	for _, name := range a.Links {
 		key := e.linkKey(id, known, name)
-		link := naming{User: quorum.User{Public: key.Public()}, link: name, lapse: e.LinkTerms.Expires, patch: patch}
+		link := naming{User: quorum.User{Public: key.Public()}, link: name, page: e.pages[name], lapse: e.LinkTerms.Expires, patch: patch}
 		for _, line := range linksOf(known, name) {
 			if line.ID == key.ID() {
-				link.lapse, link.namedIn = line.Lapse, known
+				link.page, link.lapse, link.namedIn = line.Page, line.Lapse, known
 			}
 		}
 		all = append(all, link)
@@ -98,7 +99,7 @@ func name(h *home.Home, by issuer, a *statement.Admitted, seq int, recipients []
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
 			body.From, body.Member, body.Team = by.from, one.Member, one.team
-			body.Link, body.Lapse = one.link, one.lapse
+			body.Link, body.Lapse, body.Page = one.link, one.lapse, one.page
 			if one.namedIn != nil {
 				line, _ := one.namedIn.Line(named[0].ID)
 				body.Lapse = one.namedIn.LapseFrom(line, now)

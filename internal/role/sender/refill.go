@@ -6,9 +6,7 @@ package sender
 
 import (
 	"context"
-	crand "crypto/rand"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +70,11 @@ func (f *refill) complete(ctx context.Context, count *census.Census, countedAt t
 func (f *refill) order(ctx context.Context, held census.Report, countedAt time.Time) map[identity.ID]roster.Relay {
 	owing := map[identity.ID]roster.Relay{}
 	terms, orders := f.lender.Placement(), map[identity.ID][]wire.LotOrder{}
-	counts, placer := placement.NewCounter(terms, held.Roster).Count(held.Evidence.Shown), f.newPlacer(held)
+	counts := placement.NewCounter(terms, held.Roster).Count(held.Evidence.Shown)
+	placer := held.Placer(placement.ForUpload(terms.Geometry, terms.Copies, len(f.lender.Recipients), terms.Among(held.Roster)), terms, holder.Unguessable())
+	for id := range held.Evidence.Unsure {
+		placer.Exclude(id)
+	}
 	room := min(transport.MaxFlows(), wire.MaxOrders) // this also bounds what a fault of the sender's own line can set off
 	for lot := range f.lots.All() {
 		missing := counts[lot].Missing(held.Wanted)
@@ -80,7 +82,7 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 			delete(f.placed, lot)
 			continue
 		}
-		f.placed[lot] = slices.DeleteFunc(f.placed[lot], func(c placedCopy) bool { return shownBy(held, c.relay.ID).Lots.Has(lot) })
+		f.placed[lot] = slices.DeleteFunc(f.placed[lot], func(c placedCopy) bool { return held.ShownBy(c.relay.ID).Lots.Has(lot) })
 		for _, c := range f.placed[lot] {
 			_, silent := held.Evidence.Unsure[c.relay.ID]
 			if placer.Note(lot, c.relay); countedAt.Before(c.due) && !silent {
@@ -104,43 +106,9 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 	return owing
 }
 
-// shownBy returns what a relay has shown in a census, which may be nothing.
-func shownBy(held census.Report, id identity.ID) placement.Holding {
-	if at := slices.IndexFunc(held.Evidence.Shown, func(h placement.Holding) bool { return h.Relay.ID == id }); at >= 0 {
-		return held.Evidence.Shown[at]
-	}
-	return placement.Holding{}
-}
-
-// newPlacer returns a placer that knows all holders, and picks only among the relays that have answered.
-func (f *refill) newPlacer(held census.Report) *placement.Placer {
-	a := f.lender.Admitted
-	placer := placement.New(placement.ForUpload(a.Geometry, a.Copies, len(f.lender.Recipients)), held.Roster.Within(f.lender.Holders), unguessable())
-	for _, h := range held.Evidence.Shown {
-		for lot := range h.Lots.All() {
-			placer.Note(lot, h.Relay)
-		}
-	}
-	for id := range held.Evidence.Unsure {
-		placer.Exclude(id)
-	}
-	return placer
-}
-
-// unguessable returns a source of random numbers that relays can't predict.
-func unguessable() *rand.Rand {
-	var seed [32]byte
-	crand.Read(seed[:])
-	return rand.New(rand.NewChaCha8(seed))
-}
-
 // sourcesOf returns a lot's holders. The silent ones come last: they may be back when one that has answered fails.
-func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
-	for _, h := range held.Evidence.Shown {
-		if h.Lots.Has(lot) {
-			sources = append(sources, h.Relay.Peer())
-		}
-	}
+func sourcesOf(held census.Report, lot int) []network.Peer {
+	sources := held.HoldersOf(lot)
 	for id, lots := range held.Evidence.Unsure {
 		if relay, listed := held.Roster.Get(id); listed && lots.Has(lot) {
 			sources = append(sources, relay.Peer())
@@ -154,7 +122,7 @@ func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
 func (f *refill) place(ctx context.Context, held census.Report, orders map[identity.ID][]wire.LotOrder) {
 	caller := holder.Auditor{Client: f.Client.Within(f.lender.Holders, f.lender.Admitted.Offer), Network: f.Home.Network, Delivery: f.lender.Admitted}
 	for id, lots := range orders {
-		f.named[id] = f.named[id].Union(shownBy(held, id).Placed)
+		f.named[id] = f.named[id].Union(held.ShownBy(id).Placed)
 		for _, order := range lots {
 			f.named[id] = f.named[id].Union(delivery.Lots(order.Lot))
 		}

@@ -1,12 +1,14 @@
 package sender
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 
 	"baton/internal/core/geometry"
 	"baton/internal/engine/upload"
+	"baton/internal/role/sender/encode"
 	"baton/internal/system/progress"
 )
 
@@ -17,7 +19,7 @@ func TestTheUploadsProgressGoesOnAfterTheSourceCheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	tracker := progress.New(nil)
-	r := &run{send: &send{Options: Options{Progress: tracker}}, encoder: &encoder{g: g}}
+	r := &run{send: &send{Options: Options{Progress: tracker}}, encoder: &encode.Encoder{Geometry: g}}
 	wantShown := func(when string, sent, want int64) {
 		t.Helper()
 		r.report(upload.Report{Phase: upload.Uploading, Sent: sent, Advanced: true})
@@ -36,26 +38,32 @@ func TestTheUploadsProgressGoesOnAfterTheSourceCheck(t *testing.T) {
 	wantShown("at the end", g.UploadBytes(), 120e6)
 }
 
+// sameRows is a source that has not changed.
+type sameRows struct{ encode.SourceRows }
+
+func (sameRows) Compare(context.Context, int) error { return nil }
+func (sameRows) IsUnlisted(int) bool                { return false }
+
 func TestTheProgressOfARerunFollowsItsReading(t *testing.T) {
 	g, err := geometry.Plan(1000, 6.6e9)
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows, tracker := make([]rowCheck, g.Rows()), progress.New(nil)
+	rows, tracker := make([]encode.RowCheck, g.Rows()), progress.New(nil)
 	earlier := len(rows) * 9 / 10
 	for row := range earlier {
-		rows[row] = rowCheck{encoded: true, owed: true}
+		rows[row] = encode.RowCheck{Encoded: true, Owed: true}
 	}
-	r := &run{send: &send{Options: Options{Progress: tracker}}, encoder: &encoder{g: g}}
+	r := &run{send: &send{Options: Options{Progress: tracker}}, encoder: &encode.Encoder{Geometry: g}}
 	var shown []int64
-	r.reading = &reading{readBack: newReadBack(newShare(len(rows)), rows, func() {}, func() {
+	r.reading = &reading{ReadBack: encode.NewReadBack(sameRows{}, rows, func() {}, func() {
 		r.showReading()
 		shown = append(shown, tracker.Snapshot().Done)
 	})}
 	r.report(upload.Report{Phase: upload.Uploading, Sent: g.UploadBytes(), Advanced: true})
-	err = r.reading.compare(t.Context(), 0, earlier/2)
+	err = r.reading.Compare(t.Context(), 0, earlier/2)
 	r.showComparing()
-	if err := errors.Join(err, r.reading.compare(t.Context(), 0, earlier)); err != nil {
+	if err := errors.Join(err, r.reading.Compare(t.Context(), 0, earlier)); err != nil {
 		t.Fatal(err)
 	}
 	if half := float64(shown[earlier/2]) / float64(g.ContentBytes); !slices.IsSorted(shown) || half < 0.94 || half > 0.96 || shown[earlier-1] != g.ContentBytes {

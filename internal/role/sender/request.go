@@ -152,6 +152,7 @@ type Request struct {
 	Title, Note string
 	Copies      int
 	LinkTerms   LinkTerms
+	Urgent      bool
 }
 
 // ErrDiffers matches every [*DiffersError].
@@ -174,11 +175,11 @@ func (e *DiffersError) Unwrap() error { return ErrDiffers }
 func (o *Options) checkRequest(a *attempt, title, note string) error {
 	offer, rerun := a.terms(), *o
 	rerun.setTerms(o.termsFor(a))
-	first := Request{terms{offer.Holders, offer.Expires, offer.Keep}, title, note, offer.Copies, a.LinkTerms}
+	first := Request{terms{offer.Holders, offer.Expires, offer.Keep}, title, note, offer.Copies, a.LinkTerms, offer.Urgent}
 	if offer.Format == statement.Format1 && o.KeepByDefault && offer.Keep == 0 { // that release had another default
 		first.Keep = o.Keep
 	}
-	if a.Edited != nil && rerun.compare(a.id(), Request{*a.Edited, title, note, offer.Copies, a.LinkTerms}) == nil {
+	if a.Edited != nil && rerun.compare(a.id(), Request{*a.Edited, title, note, offer.Copies, a.LinkTerms, offer.Urgent}) == nil {
 		return nil
 	}
 	return rerun.compare(a.id(), first)
@@ -210,10 +211,13 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	differs(o.Keep != first.Keep, keep, "expire")
 	differs(o.Holders.Key() != first.Holders.Key(), holders, widen)
 	differs(o.Copies != first.Copies, fmt.Sprint("--copies ", first.Copies), "")
+	differs(o.Urgent && !first.Urgent, "no --urgent", "")
+	differs(!o.Urgent && first.Urgent, "--urgent", "")
 	differs(o.Title != first.Title, fmt.Sprintf("--title %q", first.Title), "")
 	differs(o.Note != first.Note, "another --note", "")
 	differs(o.LinkTerms.Expires != first.LinkTerms.Expires, lapse, "")
 	differs(o.LinkTerms.Locked != first.LinkTerms.Locked, lock, "")
+	differs(o.LinkTerms.Page != first.LinkTerms.Page, cmp.Or(LinkTerms{Page: first.LinkTerms.Page}.flags(), "no --browser"), "")
 	if flags == nil {
 		return nil
 	}

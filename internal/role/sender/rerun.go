@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/role/sender/encode"
 )
 
 // errStartAnew means that the send can't go on with an attempt.
@@ -111,8 +112,10 @@ func (s *send) beginNew(ctx context.Context) error {
 func (s *send) checkNew(ctx context.Context) error {
 	if err := s.beginEdition(ctx); err != nil {
 		return err
+	} else if err := s.checkRevoked(ctx); err != nil {
+		return err
 	}
-	return s.checkRevoked(ctx)
+	return s.choosePages(ctx)
 }
 
 // resume goes on with the present attempt, if it is live and has the command's files and request.
@@ -134,7 +137,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	case err == nil:
 		err = s.matchBytes(ctx, func() error { return s.compareBytes(ctx, e, known) })
 	}
-	if errors.Is(err, errChanged) {
+	if errors.Is(err, encode.ErrChanged) {
 		return Result{}, s.pass(known, otherBytes)
 	} else if err != nil {
 		return Result{}, err
@@ -148,7 +151,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if known == nil { // so the delivery is still to be made
 		err = s.checkRevoked(ctx)
 	} else if checkLive(known) == nil {
-		err = cmp.Or(s.checkProtected(ctx, known), s.warnOfEdits(ctx, known))
+		err = cmp.Or(s.checkProtected(ctx, known), s.checkKeys(known), s.warnOfEdits(ctx, known))
 	}
 	if err == nil {
 		err = cmp.Or(s.noteMove(), s.stopGivingWay(), s.leavePassed(ctx, false))
@@ -161,6 +164,8 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	case known != nil && known.Arrived(): // the run that handed it off ended before it could say so
 		result, _, err := s.count(ctx, known)
 		return result, err
+	case s.Resumed != nil:
+		s.Resumed(s.attempt.id())
 	}
 	return s.handOff(ctx, known)
 }
@@ -191,6 +196,8 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 			return cmp.Or(s.forgetUnoffered(), errStartAnew)
 		}
 		return nil
+	case !s.Again && known.Arrived() && a.HandedOff && then != nil:
+		return s.pass(known, "seems to have the same files, and every recipient has signed for it")
 	case s.Again && s.isUnfitForAgain(known), known.Arrived() && (a.HandedOff || then == nil || differs != nil):
 		return s.pass(known, "")
 	case checkLive(known) != nil && !known.Arrived():
@@ -239,8 +246,8 @@ func (s *send) inLeaseExtension(ctx context.Context, known *record.Record) bool 
 	return !known.Arrived() && s.editor().pastExpiry(ctx, known)
 }
 
-// compareBytes returns errChanged unless the source gives the attempt's bytes.
-func (s *send) compareBytes(ctx context.Context, e *encoder, known *record.Record) error {
+// compareBytes returns [encode.ErrChanged] unless the source gives the attempt's bytes.
+func (s *send) compareBytes(ctx context.Context, e *encode.Encoder, known *record.Record) error {
 	if !s.attempt.HandedOff {
 		return s.compareAll(ctx, e)
 	}
@@ -304,7 +311,7 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 		if anew {
 			next = append(next, "starting a new one")
 		}
-		if !cancels && checkLive(p.Record) == nil {
+		if !cancels && checkLive(p.Record) == nil && !p.Arrived() {
 			next = append(next, "leaving that until you run `baton cancel "+p.ID.Short()+"`")
 		}
 		if next == nil {

@@ -25,6 +25,20 @@ func (s *send) restarts() bool {
 	return p.isCancelled() || p.attempt.GaveWay || dropped && (p.sameListing || p.attempt.Choice == s.choice())
 }
 
+// standsInFor returns the upload whose place a new version takes, if the command names the recipients and the upload
+// failed only for what it borrows. Whoever was revoked during it counts as revoked during the new upload: the command
+// is not refused for them, and [send.followSeries] shuts them out. It returns nil otherwise, or if nobody is left.
+func (s *send) standsInFor() *passed {
+	p := s.last
+	if s.inherits || p == nil || p.why != unborrowed || s.versions.find(p.ID) == nil || p.attempt.Stated == nil { // commit 9f0f77b noted no [edition.Seen]
+		return nil
+	}
+	if to := s.addressees(); to.without(to.within(s.versions.barred(p.attempt.Edition.Seen...))).empty() {
+		return nil
+	}
+	return p
+}
+
 // keepTerms gives a restart each term of the last delivery, unless the command now asks for another than it did then.
 func (s *send) keepTerms() {
 	if !s.restarts() {

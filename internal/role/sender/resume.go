@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/engine/tuning"
 	"baton/internal/home/label"
+	"baton/internal/role/sender/encode"
 	"baton/internal/system/wait"
 )
 
@@ -125,7 +126,7 @@ func (s *send) checkResumedSource(ctx context.Context, id delivery.ID) error {
 	if err == nil {
 		err = s.matchBytes(ctx, func() error { return s.compareBytes(ctx, e, s.earlier) })
 	}
-	if errors.Is(err, errChanged) {
+	if errors.Is(err, encode.ErrChanged) {
 		return other
 	}
 	return err

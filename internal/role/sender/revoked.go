@@ -19,7 +19,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
-	"baton/internal/files/source"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
@@ -45,7 +44,7 @@ func (s *send) checkRevoked(ctx context.Context) error {
 		return err
 	}
 	earlier = append(s.overlapping(all), earlier...)
-	if s.Again || !s.Despite.empty() { // it was given before the delivery of Resume was made, and so before any revocation in it
+	if (s.Again || !s.Despite.empty()) && s.standsInFor() == nil { // it was given before the delivery of Resume was made, and so before any revocation in it
 		resumed := slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })
 		if refusal, err := s.findRevoked(ctx, resumed); err != nil || !refusal.Who.empty() {
 			return cmp.Or(err, refusal.withHint())
@@ -132,7 +131,7 @@ type journalled struct {
 // overlapping returns the home's deliveries whose paths may overlap those of the last scan, the newest first. It
 // includes any delivery whose journal can't be read.
 func (s *send) overlapping(all index) (found []journalled) {
-	places, onDrives := s.places(s.source), s.keyOnDrives()
+	places, onDrives := append(s.places(s.source), s.Former...), s.keyOnDrives()
 	inner, whole := fromDriveTops(places, s.source.MountPoints())
 	for _, a := range all.attempts {
 		d := journalled{dir: a.dir, pathless: a.isOfEarlierRelease()}
@@ -158,7 +157,10 @@ func (s *send) overlapping(all index) (found []journalled) {
 
 // places returns the command's paths as they were typed and as they are on disk, and
 // those to which a scan, which may be nil, has followed symbolic links.
-func (o *Options) places(found *source.Source) (all []string) {
+func (o *Options) places(found scanned) (all []string) {
+	if o.From != nil {
+		return []string{filepath.Clean(o.Path)} // as [anyWithin] comes to it from below
+	}
 	typed := o.Parts
 	if len(typed) == 0 {
 		typed = []string{o.Path}

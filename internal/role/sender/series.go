@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/home/note"
 	"baton/internal/system/progress"
 )
 
@@ -111,7 +112,7 @@ func (e Editor) pedigrees(ctx context.Context, skipped map[delivery.ID]bool) (al
 		return nil, err
 	}
 	const file = "pedigrees.1"
-	noted, _ := readNote[[]pedigree](e.Home, accountKind, e.Home.ID().String(), file)
+	noted, _ := note.Read[[]pedigree](e.Home, accountKind, e.Home.ID().String(), file)
 	kept := make(map[delivery.ID]pedigree, len(noted))
 	for _, p := range noted {
 		kept[p.ID] = p
@@ -129,7 +130,7 @@ func (e Editor) pedigrees(ctx context.Context, skipped map[delivery.ID]bool) (al
 		for _, known := range read {
 			all, noted = append(all, pedigreeOf(known)), append(noted, pedigreeOf(known))
 		}
-		_ = writeNote(e.Home, accountKind, e.Home.ID().String(), file, noted)
+		_ = note.Write(e.Home, accountKind, e.Home.ID().String(), file, noted)
 	}
 	return all, err
 }

@@ -82,7 +82,7 @@ func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity
 	return slices.DeleteFunc(found, func(f upload.Finding) bool { return f.Relay == identity.ID{} }), err
 }
 
-// errOtherRoots is errChanged for rows that the journal has lost since their sync.
+// errOtherRoots is [encode.ErrChanged] for rows that the journal has lost since their sync.
 var errOtherRoots = errors.New("relays hold other bytes of the source, which an earlier run has signed")
 
 // signedOtherRoots reports whether a relay whose receipt does not match this run's roots can show the sender's own
@@ -97,6 +97,6 @@ func (r *run) signedOtherRoots(ctx context.Context, id identity.ID, lots deliver
 	relay, _ := relays.Get(id)
 	answer, _ := holder.Auditor(r.surveyor()).Ask(ctx, relay.Peer(), holder.NewNonce(), lots.At(rand.N(lots.Len()))) // it has no roots after an error
 	earlier, err := r.admitted.OpenRoots(answer.StripeRoots)
-	g := r.encoder.g
+	g := r.encoder.Geometry
 	return err == nil && !slices.Equal(earlier.Roots, r.roots()[g.Lot(earlier.Stripe, 0):][:g.Width()])
 }

@@ -51,6 +51,17 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	return err
 }
 
+// TermsFlags returns the flags with which `baton expire` sets those terms that are not nil.
+func TermsFlags(expires, keep *time.Duration) (flags []string) {
+	if expires != nil {
+		flags = append(flags, "--expires", retentionText(*expires))
+	}
+	if keep != nil {
+		flags = append(flags, "--keep", retentionText(*keep))
+	}
+	return flags
+}
+
 // pastExpiry reports whether the delivery's expiry has passed, by the record nodes' clocks.
 func (e Editor) pastExpiry(ctx context.Context, known *record.Record) bool {
 	if known.ExpiresAt.IsZero() {

@@ -81,3 +81,16 @@ func TestPartialDataGoesWhenItsDriveReturns(t *testing.T) {
 		}
 	})
 }
+
+func TestADeliverysFolderHasTheLocalDate(t *testing.T) {
+	evening := time.Date(2027, 1, 5, 19, 0, 0, 0, time.Local)
+	folder := OpenPrefix("s3://b/in", 0, func(context.Context, string) ([]string, error) { return nil, nil })
+	for _, hours := range []int{-12, 14} { // whatever the local zone is, the date is another in one of these
+		for _, at := range []time.Time{evening, evening.Add(-14 * time.Hour)} {
+			place, err := folder.enter(t.Context(), account.Status{HandedOff: at.In(time.FixedZone("", hours*3600))}, "id")
+			if err != nil || place != "s3://b/in/2027-01-05_id" {
+				t.Errorf("for %v it is %q: %v", at, place, err)
+			}
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -118,8 +119,8 @@ func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 	return path != "" || err != nil // the fetch says what is wrong
 }
 
-// end reports why a delivery will not be received, and deletes its partial data once it is over. A revoked user
-// may be named again, so the delivery's own end is a separate event.
+// end reports why a delivery will not be received, and deletes its partial data once it is over, or at once in a
+// bucket. A revoked user may be named again, so the delivery's own end is a separate event.
 func (w *watch) end(ctx context.Context, e *entry) error {
 	s, event := e.status, Event{}
 	switch {
@@ -151,7 +152,7 @@ func (w *watch) end(ctx context.Context, e *entry) error {
 // remains returns the package of a delivery that has ended, if it had got its final name by then.
 func (w *watch) remains(ctx context.Context, s account.Status) string {
 	path, err := w.Folder.find(ctx, s, w.label(s.Delivery), w.Name(s.Delivery), func(place string) (err error) {
-		if over(s) {
+		if over(s) || w.Folder.inBucket() { // parts are billed
 			err = w.Discard(s.Delivery, place)
 		}
 		for _, line := range recipient.Leftovers(w.Account.Home, s.Delivery) {
@@ -161,6 +162,9 @@ func (w *watch) remains(ctx context.Context, s account.Status) string {
 	})
 	if err != nil && ctx.Err() == nil {
 		w.Account.Progress.Warn(fmt.Sprintf("delivery %s may have left files: %s", s.Delivery.Short(), err))
+	}
+	if w.Folder.inBucket() { // the name is there from the first object on
+		return ""
 	}
 	return path
 }
@@ -196,16 +200,19 @@ func (w *watch) told(s account.Status, kind account.EventKind) bool {
 }
 
 func (w *watch) tell(s account.Status, e Event, kind account.EventKind) error {
+	if kind == Received { // each folder gets a copy of its own
+		e.Turn = digest.Sum("watched folder", []byte(w.Folder.dir)).String()[:12]
+	}
 	here, news := w.news(s, e, kind)
 	if !news {
 		return nil
 	}
-	if undoneBy[kind] != nil || kind == Received { // the same hooks may know its id from another folder
+	if undoneBy[kind] != nil { // the same hooks may know its id from another folder
 		var all account.History
 		for _, histories := range w.Elsewhere() {
 			all = append(all, histories[s.Delivery.String()]...)
 		}
-		if again, news := newsIn(append(all, w.History(s.Delivery)...), s, e, kind); news || kind == Received { // each folder gets a copy of its own
+		if again, news := newsIn(append(all, w.History(s.Delivery)...), s, e, kind); news {
 			here = again
 		}
 	}

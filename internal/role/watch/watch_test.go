@@ -25,9 +25,9 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 		began := time.Now()
 		w.conclude(t.Context(), outcome{entry: e, err: fault.Later.Errorf("no holder answers")})
 		held := false
-		w.queue.Work = func(context.Context, delivery.ID) { held = true }
+		w.held.Work = func(context.Context, hold) { held = true }
 		w.line(t.Context(), w.due())
-		if w.queue.Set(t.Context()); !held {
+		if w.held.Set(t.Context()); !held {
 			t.Error("it is not held in its pause")
 		}
 		if <-w.nextTry(); len(w.due()) != 1 || time.Since(began) > record.LeaseDuration(network)/2 {
@@ -38,20 +38,19 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 
 func TestEachFolderReceivesUnderAnIDOfItsOwn(t *testing.T) {
 	var s account.Status
-	var folders []map[string][]string
 	ids := map[string]bool{}
-	for range 3 {
+	for _, dir := range []string{"old", "new", "tried by hand"} {
 		var here account.History
 		w := &watch{Config: Config{
-			Elsewhere: func() []map[string][]string { return folders },
-			History:   func(delivery.ID) account.History { return here },
-			Tell:      func(e Event) error { here = append(here, e.ID()); return nil },
+			Folder:  &Folder{dir: dir},
+			History: func(delivery.ID) account.History { return here },
+			Tell:    func(e Event) error { here = append(here, e.ID()); return nil },
 		}}
 		for range 2 {
 			if err := w.tell(s, Event{}, Received); err != nil || len(here) != 1 || ids[here[0]] {
 				t.Fatalf("after %v it tells %v, %v", ids, here, err)
 			}
 		}
-		ids[here[0]], folders = true, append(folders, map[string][]string{s.Delivery.String(): here})
+		ids[here[0]] = true
 	}
 }

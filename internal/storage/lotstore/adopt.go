@@ -18,9 +18,18 @@ func (s *Store) adoptAll(files []string) {
 			names = append(names, name)
 		}
 	}
-	slices.SortFunc(names, func(a, b fileName) int { return cmp.Compare(a.serial, b.serial) })
+	// A program that copies a file while the store renames it leaves the copy under the earlier name. Only the
+	// likeliest of such twins is taken, since a repair of the other would end under the same name.
+	likeliest := []fileKind{signedFile, damagedFile, partialFile}
+	slices.SortFunc(names, func(a, b fileName) int {
+		return cmp.Or(cmp.Compare(a.serial, b.serial), slices.Index(likeliest, a.kind)-slices.Index(likeliest, b.kind))
+	})
+	taken := map[fileName]bool{}
 	for _, name := range names {
-		s.adopt(name, name.kind != partialFile || s.wasCommitted(name))
+		stem := name
+		stem.kind = ""
+		s.adopt(name, !taken[stem] && (name.kind != partialFile || s.wasCommitted(name)))
+		taken[stem] = true
 	}
 }
 

@@ -97,6 +97,13 @@ func (h *DeliveryLots) all(states ...state) []*Lot {
 	return lots
 }
 
+// Version returns a number that rises with each change of the signed lots. No [DeliveryLots.Record] has a higher Seq.
+func (s *Store) Version() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.version
+}
+
 // Record returns what the relay can sign for now, without Boot and Nonce. It
 // first looks for the lots' files, and withdraws those that are gone or cut
 // short. It fails while it can't tell, as when the disk is not mounted or its reads hang.

@@ -83,11 +83,11 @@ type quota struct {
 	err   error
 }
 
-func (q quota) Create(name string, from, size int64) error {
+func (q quota) Create(name string, mode lotstore.Mode, from, size int64) (lotstore.File, error) {
 	if used, _ := q.Bytes(); used+size > q.bytes.Load() {
-		return q.err
+		return nil, q.err
 	}
-	return q.Disk.Create(name, from, size)
+	return q.Disk.Create(name, mode, from, size)
 }
 
 func TestWhateverStopsALotWithdrawsTheRoomUntilItIsGone(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 )
 
 // A lot file is a header, zeros up to a page, and one slot of whole pages for
-// each piece. docs/formats.md has the layout.
+// each piece. docs/design/formats.md has the layout.
 const (
 	magic         = "batonlot"
 	formatVersion = 1

@@ -189,17 +189,14 @@ func (s *Store) probeBytes() (bytes int64, passesFull bool) {
 }
 
 func (s *Store) tryWrite(bytes int64) error {
-	err := s.FS.Create(probeFile, 0, bytes)
-	if err == nil {
-		err = s.fillProbe(bytes)
-	}
+	err := s.fillProbe(bytes)
 	removed := s.FS.Remove(probeFile)
 	return cmp.Or(err, removed)
 }
 
 // fillProbe writes bytes that no file system can compress, since not all can claim space ahead.
 func (s *Store) fillProbe(bytes int64) error {
-	f, err := s.FS.Open(probeFile, Write)
+	f, err := s.FS.Create(probeFile, Write, 0, bytes)
 	if err != nil {
 		return err
 	}

@@ -107,10 +107,7 @@ func (s *Store) writeHints(roots map[*Lot]digest.Hash) error {
 		data = append(binary.BigEndian.AppendUint64(data, lot.hintKey()), root[:]...)
 	}
 	binary.BigEndian.PutUint32(pages[len(data):], crc32.Checksum(data, castagnoli))
-	if err := s.FS.Create(newHintsFile, 0, int64(len(pages))); err != nil {
-		return err
-	}
-	f, err := s.FS.Open(newHintsFile, Write)
+	f, err := s.FS.Create(newHintsFile, Write, 0, int64(len(pages)))
 	if err != nil {
 		return err
 	}

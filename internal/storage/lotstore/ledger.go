@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
 )
 
 // LedgerFile lists the lots that a relay has signed for. It lies beside the relay's key and not in the store, so
@@ -21,7 +22,7 @@ import (
 //
 // It is a log of pages, and each write appends new pages, so a power cut can't tear an earlier entry. A page has a
 // checksum of the rest, a count, and that many entries. An entry is a delivery, a lot, and when the lot was last
-// read in full. The last entry for a lot counts. docs/formats.md has the layout.
+// read in full. The last entry for a lot counts. docs/design/formats.md has the layout.
 const LedgerFile = "signed-lots"
 
 const (
@@ -54,8 +55,9 @@ type lotName struct {
 type ledger struct {
 	fs FS
 
-	turn  sync.Mutex // held while the file is written; guards pages
+	turn  sync.Mutex // held while the file is written; guards pages and last
 	pages int64      // in the file, or -1 if it must be written anew
+	last  []byte     // the last of those pages
 
 	mu      sync.Mutex
 	readAt  map[lotName]int64 // of every listed lot
@@ -87,6 +89,7 @@ func openLedger(folder FS) (*ledger, error) {
 			return nil, err
 		}
 		l.takePage(page)
+		l.last = page
 	}
 	return l, nil
 }
@@ -177,46 +180,72 @@ func (l *ledger) save() error { return l.write(false) }
 // compact is [ledger.save], but writes the file anew if most of it is out of date.
 func (l *ledger) compact() error { return l.write(true) }
 
-func (l *ledger) write(mayCompact bool) (err error) {
+// write also writes the file anew if another program has deleted or replaced it.
+func (l *ledger) write(mayCompact bool) error {
 	l.turn.Lock()
 	defer l.turn.Unlock()
 	l.mu.Lock()
 	anew := l.pages < 0 || mayCompact && l.pages > int64(2*pagesFor(len(l.readAt))+sparePages)
 	var pages []byte
-	if anew {
-		pages = encodePages(l.readAt)
-	} else if len(l.unsaved) > 0 {
+	if !anew && len(l.unsaved) > 0 {
 		pages = encodePages(l.unsaved)
 	}
 	clear(l.unsaved)
 	l.mu.Unlock()
-	switch {
-	case anew:
-		l.pages, err = 0, l.replace(pages)
-	case pages != nil:
-		err = l.put(LedgerFile, pages, l.pages*buffer.PageBytes)
-	}
-	if l.pages += int64(len(pages) / buffer.PageBytes); err != nil {
+	if err := l.store(pages, anew); err != nil {
 		l.pages = -1 // nobody knows what a failed sync has left
 		return fmt.Errorf("%w can't be saved: %w", ErrLedger, err)
 	}
 	return nil
 }
 
-func (l *ledger) replace(pages []byte) error {
-	if err := l.fs.Create(newLedgerFile, 0, int64(len(pages))); err != nil {
+func (l *ledger) store(pages []byte, anew bool) error {
+	if err := l.fs.Present(); err != nil {
 		return err
 	}
-	if err := l.put(newLedgerFile, pages, 0); err != nil {
-		return err
+	if !anew {
+		if err := l.extend(pages); !errors.Is(err, disk.ErrReplaced) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return l.fs.SyncAfter(func() error { return l.fs.Rename(newLedgerFile, LedgerFile) })
+	return l.replace()
 }
 
-func (l *ledger) put(name string, pages []byte, offset int64) error {
-	f, err := l.fs.Open(name, WriteWarm)
+// extend appends pages, of which there may be none, if the file is as it was left.
+func (l *ledger) extend(pages []byte) error {
+	end := l.pages*buffer.PageBytes - int64(len(l.last))
+	if err := confirm(l.fs, LedgerFile, Cached, end, l.last); err != nil || pages == nil {
+		return err
+	}
+	f, err := l.fs.Open(LedgerFile, WriteWarm)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(f, pages, offset, true), f.Close())
+	if err := errors.Join(write(f, pages, l.pages*buffer.PageBytes, true), f.Close()); err != nil {
+		return err
+	}
+	return l.confirmEnd(end, slices.Concat(l.last, pages)) // an older copy may have come just before the file was opened
+}
+
+func (l *ledger) replace() error {
+	l.mu.Lock()
+	pages := encodePages(l.readAt)
+	l.mu.Unlock()
+	f, err := l.fs.Create(newLedgerFile, WriteWarm, 0, int64(len(pages)))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(f, pages, 0, true), f.Close()); err != nil {
+		return err
+	}
+	if err := l.fs.SyncAfter(func() error { return l.fs.Rename(newLedgerFile, LedgerFile) }); err != nil {
+		return err
+	}
+	return l.confirmEnd(0, pages)
+}
+
+// confirmEnd checks that the file under the ledger's name has pages at offset, and notes them as its end.
+func (l *ledger) confirmEnd(offset int64, pages []byte) error {
+	l.pages, l.last = (offset+int64(len(pages)))/buffer.PageBytes, slices.Clone(pages[len(pages)-buffer.PageBytes:])
+	return confirm(l.fs, LedgerFile, Cached, offset, pages)
 }

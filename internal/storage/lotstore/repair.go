@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/merkle"
 	"baton/internal/core/signed"
 	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
 )
 
 // withdraw takes a lot out of the relay's custody record. A damaged lot keeps its file, under a name that a later
@@ -79,6 +80,9 @@ func (l *Lot) RepairInPlace(sealed []byte, from Source) error {
 	if err := l.rename(signedFile); err != nil {
 		return err
 	}
+	if err := l.confirmRepair(repaired, sealed); err != nil {
+		return errors.Join(err, l.rename(damagedFile))
+	}
 	s := l.parent.store
 	s.mu.Lock()
 	if l.state == damaged {
@@ -89,6 +93,25 @@ func (l *Lot) RepairInPlace(sealed []byte, from Source) error {
 	s.mu.Unlock()
 	s.Changed(l.parent.ID, l.Index())
 	return nil
+}
+
+// confirmRepair reads the whole file under its final name. A repair has no last write that vouches for the others,
+// so nothing less shows that an earlier copy has not taken the file's place meanwhile.
+func (l *Lot) confirmRepair(h *header, sealed []byte) error {
+	if !l.hasHeader(h) {
+		return disk.ErrReplaced
+	}
+	for row := range h.Head.Pieces {
+		if err := l.checkRow(h, row, sealed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Lot) hasHeader(h *header) bool {
+	stored, err := l.readHeader()
+	return err == nil && l.adoptHeader(stored) == nil && bytes.Equal(stored.Sums, h.Sums)
 }
 
 // repairRow leaves the row's true bytes on the disk, and in sealed.
@@ -112,7 +135,7 @@ func (l *Lot) repairRow(h *header, row int, sealed []byte, from Source) error {
 
 // repairHeader writes h, unless the stored header is sound.
 func (l *Lot) repairHeader(h *header) error {
-	if stored, err := l.readHeader(); err == nil && l.adoptHeader(stored) == nil && bytes.Equal(stored.Sums, h.Sums) {
+	if l.hasHeader(h) {
 		return nil
 	}
 	pages := h.pages()

@@ -18,7 +18,14 @@ func (s *Store) replaceByTrace(name fileName) {
 		return
 	}
 	trace := name.String() + traceSuffix
-	if err := s.FS.SyncAfter(func() error { return s.FS.Create(trace, 0, 0) }); err != nil {
+	err = s.FS.SyncAfter(func() error {
+		f, err := s.FS.Create(trace, WriteWarm, 0, 0)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	})
+	if err != nil {
 		s.Log.Warn("could not note in the store that a lot was deleted", "err", err)
 	}
 	s.mu.Lock()

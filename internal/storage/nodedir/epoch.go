@@ -31,7 +31,10 @@ func (n *Node) places(name string) []string {
 // follows its network.
 func (n *Node) keep(name string, data []byte) error {
 	places := n.places(name)
-	inIdentity, inStore := disk.WriteFile(places[0], data, 0o644), n.CheckStore()
+	inIdentity, inStore := n.CheckIdentity(), n.CheckStore()
+	if inIdentity == nil {
+		inIdentity = disk.WriteFile(places[0], data, 0o644)
+	}
 	if inStore == nil {
 		inStore = disk.WriteFile(places[1], data, 0o644)
 	}

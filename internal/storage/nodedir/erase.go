@@ -19,6 +19,9 @@ var ErrKeyErased = fault.WithHint(errors.New("it has been removed from its netwo
 // EraseKey writes over the node's key where it lies, since a deleted file would leave it on the disk.
 // The folder can't be opened afterwards.
 func (n *Node) EraseKey() error {
+	if err := n.CheckIdentity(); err != nil {
+		return err
+	}
 	file, err := os.OpenFile(identityPath(n.Dir, keyFile), os.O_WRONLY, 0)
 	if err != nil {
 		return err

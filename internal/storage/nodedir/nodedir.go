@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
@@ -53,10 +54,12 @@ type RelaySettings struct {
 	Addr          string `json:"addr"`
 	OutboundOnly  bool   `json:"outbound_only,omitempty"` // it takes no inbound connection, whatever Addr says
 	Capacity      int64  `json:"capacity"`
-	Uplink        int64  `json:"uplink"`
+	Uplink        int64  `json:"uplink"`         // 0 if the volunteer has named none
 	UploadLimit   int64  `json:"upload_limit"`   // 0 is none
 	DownloadLimit int64  `json:"download_limit"` // 0 is none
 	allowance.Terms
+
+	measured *atomic.Pointer[keptUplink] // see [RelaySettings.Measured]
 }
 
 // DeclaredUplink returns the rate that the network may count on, day and night.
@@ -69,10 +72,11 @@ func (r RelaySettings) Usable() int64 {
 
 // Rate returns how fast the relay can send while it works.
 func (r RelaySettings) Rate() int64 {
+	rate := r.Measured().Counted(r.Uplink)
 	if r.UploadLimit > 0 {
-		return min(r.Uplink, r.UploadLimit)
+		return min(rate, r.UploadLimit)
 	}
-	return r.Uplink
+	return rate
 }
 
 // A Node is the content of a node's folder.
@@ -88,9 +92,10 @@ type Node struct {
 	ProgramURL string
 	// GatewayLimit is the bytes a second that a gateway shares among its callers.
 	GatewayLimit int64
+	Web          WebSettings // a gateway's
 
 	former []string // see [Node.LocalAddrs]
-	unlock func()
+	held   *disk.KeptLock
 }
 
 type settings struct {
@@ -103,8 +108,9 @@ type settings struct {
 	Member []byte        `json:"membership,omitempty"`
 	Invite string        `json:"shared_invite,omitempty"`
 
-	ProgramURL   string `json:"program_url,omitempty"`
-	GatewayLimit int64  `json:"gateway_limit,omitempty"`
+	ProgramURL   string      `json:"program_url,omitempty"`
+	GatewayLimit int64       `json:"gateway_limit,omitempty"`
+	Web          WebSettings `json:"web,omitzero"`
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }
@@ -189,12 +195,14 @@ func load(dir string, data []byte, ask storeAsker) (*Node, error) {
 	if n.Network, err = network.Parse(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", networkFile, err)
 	}
-	n.recall(ask)
+	if n.recall(ask); n.Role == Relay {
+		n.loadUplink()
+	}
 	return n, n.validate()
 }
 
 func (n *Node) lock(verb string) (err error) {
-	n.unlock, err = disk.Lock(identityPath(n.Dir, lockFile), fmt.Sprintf("`baton %s %s`", n.Role, verb))
+	n.held, err = disk.KeepLock(identityPath(n.Dir, lockFile), fmt.Sprintf("`baton %s %s`", n.Role, verb))
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Dir, err)
 	}
@@ -211,7 +219,7 @@ func Running(dir string) (holder disk.Holder, running bool) {
 
 // Close gives up the lock, if n holds it.
 func (n *Node) Close() {
-	if n.unlock != nil {
-		n.unlock()
+	if n.held != nil {
+		n.held.Unlock()
 	}
 }

@@ -83,7 +83,7 @@ func (n *Node) Save() error {
 			return err
 		}
 	}
-	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Former: n.former, Store: n.StoreDir, Relay: n.Relay, ProgramURL: n.ProgramURL, GatewayLimit: n.GatewayLimit}
+	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Former: n.former, Store: n.StoreDir, Relay: n.Relay, ProgramURL: n.ProgramURL, GatewayLimit: n.GatewayLimit, Web: n.Web}
 	if n.HasOwnStore() {
 		s.Store, _ = filepath.Rel(n.Dir, n.StoreDir)
 	}
@@ -127,7 +127,7 @@ func (s settings) node(dir string) (n *Node, err error) {
 	if s.Format != settingsFormat {
 		return nil, fmt.Errorf("settings of format %d; this program reads format %d", s.Format, settingsFormat)
 	}
-	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, former: s.Former, Relay: s.Relay, ProgramURL: s.ProgramURL, GatewayLimit: s.GatewayLimit}
+	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, former: s.Former, Relay: s.Relay, ProgramURL: s.ProgramURL, GatewayLimit: s.GatewayLimit, Web: s.Web}
 	if !filepath.IsAbs(n.StoreDir) {
 		n.StoreDir = filepath.Join(dir, n.StoreDir)
 	}
@@ -147,7 +147,9 @@ func (n *Node) validate() error {
 		return n.validateRelay()
 	case n.Role == Gateway && n.GatewayLimit < leastGatewayLimit:
 		return errors.New("a gateway's limit must be at least 1Mbit")
-	case n.Role != Record && n.Role != Gateway:
+	case n.Role == Gateway:
+		return n.Web.validate()
+	case n.Role != Record:
 		return fmt.Errorf("unknown role %.32q", n.Role)
 	case n.ProgramURL != "":
 		return network.CheckProgramURL(n.ProgramURL)
@@ -157,8 +159,8 @@ func (n *Node) validate() error {
 
 func (n *Node) validateRelay() error {
 	r := n.Relay
-	if r.Capacity <= 0 || r.Uplink <= 0 || r.UploadLimit < 0 || r.DownloadLimit < 0 {
-		return errors.New("a relay's capacity and uplink must be above zero, and its limits not below")
+	if r.Capacity <= 0 || r.Uplink < 0 || r.UploadLimit < 0 || r.DownloadLimit < 0 {
+		return errors.New("a relay's capacity must be above zero, and its uplink and limits not below")
 	}
 	if r.MonthlyLimit != 0 && r.MonthlyLimit < allowance.LeastLimit {
 		return fmt.Errorf("a monthly limit must be at least %d MB, or 0 for none", int(allowance.LeastLimit/1e6))

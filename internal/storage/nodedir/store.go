@@ -95,7 +95,7 @@ func (n *Node) CheckStore() error {
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
-		return cmp.Or(checkSymlink(n.lotsPath()), n.checkDiskNotes())
+		return cmp.Or(checkSymlink(n.lotsPath()), n.checkLotsMarker(), n.checkDiskNotes())
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")

@@ -29,10 +29,10 @@ func (t *Tracker) Unblock(ways ...string) {
 }
 
 // WaitForPeers is like [Tracker.Wait], with a list of the peers that were tried. While a route is blocked, only the
-// block's cause is shown.
-func (t *Tracker) WaitForPeers(tried string) {
+// block's cause is shown. hint, which may be "", is the user's next step if the work gives up.
+func (t *Tracker) WaitForPeers(tried, hint string) {
 	t.mu.Lock()
-	t.tried = tried
+	t.tried, t.hint = tried, hint
 	t.mu.Unlock()
 	t.Wait(tried)
 }

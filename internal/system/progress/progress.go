@@ -42,6 +42,7 @@ type Tracker struct {
 	retried  time.Time     // when it was
 	block    block         // the last since an Advance
 	tried    string        // see WaitForPeers
+	hint     string        // goes with tried
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -232,6 +233,7 @@ func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() ti
 	for {
 		t.mu.Lock()
 		left, state, trouble, block, waiting := timeLeft(), t.state, t.trouble, t.block, t.waiting()
+		tried, hint := t.tried, t.hint
 		t.mu.Unlock()
 		switch {
 		case left > 0:
@@ -239,6 +241,8 @@ func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() ti
 			return fault.WithHint(fault.Later.Errorf("%s: %s", why, waiting), fault.Hint(block.cause))
 		case trouble != nil && trouble.Error() == state.Waiting:
 			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
+		case hint != "" && tried == state.Waiting:
+			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), hint)
 		case state.Waiting != "":
 			return fault.Later.Errorf("%s: %s", why, state.Waiting)
 		default:

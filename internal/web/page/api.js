@@ -1,17 +1,25 @@
+// @ts-check
 // Talks to baton. The session's token is in localStorage, which belongs to this
 // port alone.
 import { h } from "./dom.js";
 
-// events tells of "signedout", "me" and "transfers".
+/**
+ * @typedef {{ key: string, name: string, id: string }} Network
+ * @typedef {{ id?: string, guest?: boolean, network?: string, on?: string, networks?: Network[], contacts?: Record<string, string>, groups?: Record<string, string[]> }} Me
+ */
+
+// events tells of "signedout", "me" and "transfers", and of "leaving" a network.
 export const events = new EventTarget();
+/** @param {"signedout" | "me" | "transfers" | "leaving"} name */
 export const emit = (name) => events.dispatchEvent(new Event(name));
 
+/** @param {string} path @param {RequestInit} [options] */
 async function request(path, options) {
   let response;
   try {
-    response = await fetch(`/api/${path}`, { ...options, headers: { Authorization: `Bearer ${localStorage.token}` } });
+    response = await fetch(`/api/${path}`, { ...options, headers: { Authorization: `Bearer ${localStorage.token}`, "Baton-Network": sessionStorage.network ?? "" } });
   } catch (error) {
-    throw error.name === "AbortError" ? error : new Error("baton does not answer. Is baton ui still running?");
+    throw error instanceof Error && error.name === "AbortError" ? error : new Error("baton does not answer. Is baton ui still running?");
   }
   if (response.ok) return response;
   const { error, ...advice } = await response.json();
@@ -19,10 +27,13 @@ async function request(path, options) {
   throw Object.assign(new Error(withNames(error)), advice);
 }
 
+/** @param {string} path @param {AbortSignal} [signal] */
 export const get = async (path, signal) => (await request(path, { signal })).json();
 
+/** @param {string} path @param {object} [body] @param {AbortSignal} [signal] */
 export const post = async (path, body = {}, signal) => (await request(path, { method: "POST", body: JSON.stringify(body), signal })).json();
 
+/** @param {string} path @param {string} name */
 export async function download(path, name) {
   const href = URL.createObjectURL(await (await request(path)).blob());
   h("a", { href, download: name }).click();
@@ -30,15 +41,27 @@ export async function download(path, name) {
 }
 
 // me has the user's id, network and contacts. It has no id until the home is made.
+/** @type {Me} */
 export const me = {};
 
 // withNames puts the contacts' names for their ids in a message.
+/** @param {string} text */
 export const withNames = (text) => Object.entries(me.contacts ?? {}).reduce((text, [name, id]) => text.replaceAll(id, () => name), text);
 
+/** @param {Me} now */
 export function setMe(now) {
+  if (now.on !== sessionStorage.network && now.networks?.some(({ key }) => key === sessionStorage.network)) return; // it was asked before goTo
   if (JSON.stringify(now) === JSON.stringify(me)) return;
   Object.assign(me, now);
   emit("me");
+}
+
+// goTo turns the page to another of the user's networks.
+/** @param {string} key */
+export async function goTo(key) {
+  emit("leaving");
+  sessionStorage.network = key;
+  setMe(await get("me"));
 }
 
 // signIn spends the link's key, unless this browser has a session already.
@@ -54,6 +77,7 @@ export async function signIn() {
   }
 }
 
+/** @param {number} ms */
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 // visible resolves once the tab is shown, so that hidden tabs cost nothing.
@@ -63,6 +87,7 @@ export const visible = () =>
 // repeat calls work now, and again after each pause, until signal aborts. Work
 // that takes long, such as reading many large records, gets longer pauses. Work
 // that resolves to false has failed, and is soon tried again.
+/** @param {AbortSignal} signal @param {number} ms @param {() => unknown} work */
 export async function repeat(signal, ms, work) {
   while (!signal.aborted) {
     const began = performance.now();
@@ -73,4 +98,5 @@ export async function repeat(signal, ms, work) {
 }
 
 // manages says whether the user has sent a delivery, or is a deputy for it.
+/** @param {{ from: string, as_deputy?: boolean }} d */
 export const manages = (d) => d.from === me.id || Boolean(d.as_deputy);

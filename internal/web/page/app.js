@@ -6,8 +6,10 @@ import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
+import { networkChoice } from "./networks.js";
+import { askForProxy } from "./proxy.js";
 import { requestsView } from "./requests.js";
-import { editView, sendView } from "./send.js";
+import { editView, nextView, sendView } from "./send.js";
 import { transfersView } from "./transfers.js";
 
 const main = document.getElementById("main");
@@ -19,6 +21,7 @@ const views = {
   sent: (signal, id) => (id ? deliveryView(signal, id, "sent") : listView(signal, "sent")),
   send: sendView,
   edit: editView,
+  next: nextView,
   link: (signal) => linkView(signal, false),
   up: (signal) => linkView(signal, true),
   requests: requestsView,
@@ -29,7 +32,7 @@ const views = {
 let leave = new AbortController();
 
 function route() {
-  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|edit|link|up|requests|transfers|contacts)(?:\/([0-9a-f]{64}|(?<=edit\/)\d+))?$/) ?? [, "inbox"];
+  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|edit|next|link|up|requests|transfers|contacts)(?:\/([0-9a-f]{64}|(?<=edit\/)\d+))?$/) ?? [, "inbox"];
   leave.abort();
   leave = new AbortController();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
@@ -46,10 +49,10 @@ const offline = h("p.offline", { role: "alert", hidden: true }, "baton does not 
 function drawSide() {
   const link = (name, label, extra) => h("a", { href: `#/${name}`, "data-name": label }, icon(name), label, extra), sends = me.id && !me.guest;
   fill(side,
-    h(".brand", h("img", { src: "icon.svg", alt: "" }), "baton"),
+    h(".brand", h("img", { src: "icon.svg", alt: "" }), "baton"), networkChoice(),
     sends && h("a.button.primary", { href: "#/send" }, icon("plus"), "New delivery"),
     h("nav", { "aria-label": "Sections" }, me.id && [link("inbox", "Inbox"), link("link", "Receive by link"), link("up", "Send by link"), sends && [link("sent", "Sent"), link("requests", "Request files")], link("transfers", "Transfers", busy), link("contacts", "Contacts")]),
-    h("footer", offline, me.id && [h("small", "Network"), h("bdi", me.network)]));
+    h("footer", offline, me.networks?.length === 1 && [h("small", "Network"), h("bdi", me.network)]));
 }
 
 function drawBusy() {
@@ -66,6 +69,8 @@ function drawSignedOut() {
     h("p.dim", "If a link was refused that you had not used, someone else may have used it, and has now been signed out.")));
 }
 
+addEventListener("askforproxy", askForProxy);
+
 // A pasted link differs only in its fragment, so the browser loads nothing by itself.
 addEventListener("hashchange", (event) => {
   if (!location.hash.startsWith("#key=")) return;
@@ -77,9 +82,10 @@ try {
   await signIn();
   const session = new AbortController();
   events.addEventListener("signedout", () => { session.abort(); drawSignedOut(); });
-  let drawn = me.id;
+  const shape = () => [me.id, me.on, me.networks?.length].join();
+  let drawn = shape();
   drawSide();
-  events.addEventListener("me", () => drawn !== (drawn = me.id) && drawSide());
+  events.addEventListener("me", () => drawn !== (drawn = shape()) && drawSide());
   events.addEventListener("transfers", drawBusy);
   addEventListener("hashchange", route);
   addEventListener("focus", () => get("me").then(setMe, () => {})); // the command line may have changed the contacts

@@ -1,5 +1,5 @@
 // Follows the sends and receives that baton runs.
-import { emit, get, pause, visible } from "./api.js";
+import { emit, events, get, pause, visible } from "./api.js";
 import { toast } from "./dom.js";
 import { sentence } from "./format.js";
 
@@ -34,17 +34,26 @@ function announce(t) {
 }
 
 export async function watchTransfers(signal) {
+  let network = new AbortController();
+  events.addEventListener("leaving", () => {
+    network.abort();
+    network = new AbortController();
+    samples.clear();
+    Object.assign(board, { version: 0, transfers: [] });
+  }, { signal });
   while (!signal.aborted) {
     await visible();
+    const asking = network.signal;
     try {
       const before = new Map(board.transfers.map((t) => [t.number, t.state]));
-      Object.assign(board, await get(`transfers?seen=${board.version}`, signal), { offline: false });
+      Object.assign(board, await get(`transfers?seen=${board.version}`, AbortSignal.any([signal, asking])), { offline: false });
       for (const t of board.transfers) {
         if (t.state === "running") measure(t);
         else samples.delete(t.number);
         if (before.get(t.number) === "running") announce(t);
       }
     } catch {
+      if (asking.aborted) continue;
       Object.assign(board, { version: 0, offline: true });
       for (const t of board.transfers.filter(isActive)) t.state = "stopped"; // they end with the program
       await pause(1000);

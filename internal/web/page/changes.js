@@ -46,6 +46,14 @@ export function changes(id, show) {
     },
     revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: members.length > 0 ? { people: members } : house(r) }, signal)),
     restore: (r) => (r.link ? get(`deliveries/${id}/link-terms?name=${encodeURIComponent(r.name)}`).then((terms) => restore(r, terms), (error) => toast(error.message)) : restore(r)),
+    restoreMembers: (r, members) => ask({
+      title: `Add people to ${r.name} again?`, verb: "Add", content: [h("p", "They can then receive the delivery, and sign for the team."), members.map((member) => tickBox(member.id, h("bdi", called(member)), members.length === 1))],
+      submit(ticked, signal) {
+        const ids = members.map((member) => member.id).filter((id) => ticked[id]);
+        if (ids.length === 0) throw new Error("Tick whom to add again.");
+        return add(house(r, ids), ticked, signal);
+      },
+    }),
     terms: (d) => ask({
       title: "Change when it is deleted", verb: "Change",
       async submit(values, signal) {

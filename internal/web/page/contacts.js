@@ -5,14 +5,16 @@ import { button, card, copy, empty, h, paged, searchBox, table, toast } from "./
 import { fold } from "./format.js";
 import { ask, field, form, input } from "./forms.js";
 
-// addContact asks before it gives an id a second name. It calls onadded, if given, once the contact is saved.
+// addContact asks before it gives an id a second name, or two ids names that differ only in case. It calls onadded, if given, once the contact is saved.
 export async function addContact(name, id, onadded) {
-  const others = await post("contacts/others", { name, id });
-  if (!others?.length) return saveContact(name, id, onadded);
+  const { same_id, namesakes } = await post("contacts/others", { name, id }), strong = (text) => h("strong", h("bdi", text));
+  if (!same_id && !namesakes) return saveContact(name, id, onadded);
   ask({
-    title: "Give this id a second name?", verb: "Add the second name", submit: () => saveContact(name, id, onadded),
-    content: h("p", "This is the id of your contact ", h("strong", h("bdi", others.join(", "))), ". What you send to ", h("strong", h("bdi", name)),
-      " would go to that same person. If you meant someone else, copy their id again."),
+    title: same_id ? "Give this id a second name?" : "Add a contact with almost the same name?", verb: same_id ? "Add the second name" : "Add it too", submit: () => saveContact(name, id, onadded),
+    content: [
+      same_id && h("p", "This is the id of your contact ", strong(same_id.join(", ")), ". What you send to ", strong(name), " would go to that same person. If you meant someone else, copy their id again."),
+      namesakes && h("p", "Your contact ", strong(namesakes.join(", ")), " has another id, and the two are easy to mix up. If that person has a new key, type the name as it is there."),
+    ],
   });
 }
 

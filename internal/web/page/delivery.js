@@ -9,14 +9,16 @@ import { filesCard } from "./files.js";
 import { called, heading, order, senderOf, sizeOf, when } from "./format.js";
 import { historyCard } from "./history.js";
 import { holdersText } from "./holders.js";
+import { canReplace } from "./next.js";
 import { askReceive } from "./receive.js";
 import { recipientsCard } from "./recipients.js";
+import { sendNext } from "./send.js";
 import { standing } from "./standing.js";
 import { canReceive, deliveryBadge, inboxBadge, isHeld, isOpen } from "./states.js";
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
 import { transferList } from "./transfers.js";
 import { dangerBadge } from "./verdicts.js";
-import { askReplace, canReplace, versionNotice, versionsCard } from "./versions.js";
+import { versionNotice, versionsCard } from "./versions.js";
 
 function facts(d) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
@@ -49,7 +51,7 @@ export function deliveryView(signal, id, box) {
     fill(top,
       h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
         h(".tools", (mine || d.request?.by === me.id) && isOpen(d) && button("", "Cancel delivery", edit.cancel),
-          canReplace(d) && button("", "Send a new version", single(() => refresh().then(() => askReplace(shown))), { "data-key": "replace" }),
+          canReplace(d) && button("", "Send a new version", single(() => refresh().then(() => sendNext(shown))), { "data-key": "replace" }),
           canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
       strangerNotice(d, true), versionNotice(d, box), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));

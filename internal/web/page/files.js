@@ -1,10 +1,10 @@
 // A package's files, and the choice of which to receive.
-import { post } from "./api.js";
+import { pause, post, visible } from "./api.js";
 import { Choice } from "./choice.js";
 import { arrowKeys, badge, button, card, crumbs, empty, fill, h, icon, latest, loading, pager, problem, searchBox, single, table } from "./dom.js";
 import { count, size, when } from "./format.js";
 
-const perPage = 200;
+const perPage = 200, retryMs = 2000;
 
 let last = {}; // the ticks in the delivery that was looked at last
 
@@ -56,7 +56,11 @@ export function filesCard(signal, id, receive, onlabel) {
     onlabel((list = found));
     draw();
     rows.scrollTop = scrolled;
-  }, (error) => fill(rows, h(".pad.stack", problem(error), h("", button(".small", "Try again", () => show(at))))));
+  }, (error) => {
+    const failure = h(".pad.stack", problem(error, "This page keeps trying."), h("", button(".small", "Try again", () => show(at))));
+    fill(rows, failure);
+    if (error.outage) pause(retryMs).then(visible).then(() => failure.isConnected && !signal.aborted && show(at));
+  });
   addEventListener("popstate", () => location.hash === shownAt && enter(), { signal });
   // The user may have deleted saved files meanwhile. A needless redraw could swallow a click.
   const refresh = () => show(at, rows.scrollTop), marks = (found) => found.rows.map((entry) => entry.received).join();

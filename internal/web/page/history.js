@@ -17,7 +17,7 @@ const person = (e, role) => (e[role] === me.id ? "You" : called({ name: e[`${rol
 const details = (e) => [
   e.recipient && person(e, "recipient"),
   "expires_seconds" in e && (e.expires_seconds ? `expires after ${duration(e.expires_seconds)}` : "never expires"),
-  "keep_seconds" in e && (e.keep_seconds ? `kept ${duration(e.keep_seconds)} after the last receipt` : "deleted within 45 minutes of the last receipt"),
+  "keep_seconds" in e && (e.keep_seconds ? `kept ${duration(e.keep_seconds)} after the last receipt` : "deleted as soon as the last recipient signs"),
   e.holders && holdersText(e.holders), e.other_version && `delivery ${e.other_version.slice(0, 12)}`, e.reason_text, e.error,
 ].filter(Boolean).join(", ");
 

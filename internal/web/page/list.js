@@ -1,7 +1,8 @@
 // The inbox, and the list of what was sent.
 import { events, get, manages, repeat } from "./api.js";
 import { board, uploadOf } from "./board.js";
-import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
+import { heldCards } from "./cards.js";
+import { button, empty, fill, h, latest, loading, notice, paged, problem, searchBox, table } from "./dom.js";
 import { saveButton } from "./evidence.js";
 import { fold, heading, senderOf, sizeOf, some, when } from "./format.js";
 import { canReceive, deliveryBadge, inboxBadge, isHeld } from "./states.js";
@@ -32,12 +33,14 @@ const boxes = {
 };
 
 let known, knownAt; // the last list, shown while a fresh one is read
+events.addEventListener("leaving", () => (known = undefined));
 
 export function listView(signal, name) {
-  const box = boxes[name], trouble = h(""), asked = new Set();
-  let filter = "", unsigned = false;
+  const box = boxes[name], trouble = h(""), unread = h(""), asked = new Set();
+  let filter = "", unsigned = false, deputizing = false; // the last says that the user has asked for the titles of those whose deputy she is
   const row = (d) => h("tr",
-    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), d.version && h("span.dim", ` · version ${d.version}`), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
+    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))),
+      h("small", [d.version && `Version ${d.version}`, d.title ? d.name : d.name && d.delivery.slice(0, 12)].filter(Boolean).join(" · "))),
     h("td", box.people(d)), h("td.figure", sizeOf(d)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
@@ -47,13 +50,24 @@ export function listView(signal, name) {
   const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : [d.to, d.also]].flat(2).join(" ")).includes(filter);
   const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d) && (!unsigned || d.unsigned)));
 
-  // A title is on the relays. Only a contact's is fetched unasked.
+  // A title is on the relays. Only a contact's is fetched unasked: anyone can name the user, also as a deputy.
+  const untitled = () => (known ?? []).filter((d) => !d.name && box.has(d) && (canReceive(d) || d.as_deputy && isHeld(d)) && !asked.has(d.delivery));
   async function readTitles() {
-    for (const d of known.filter((d) => !d.name && d.from_name && box.has(d) && (canReceive(d) || d.as_deputy && isHeld(d)) && !asked.has(d.delivery))) {
+    const strangers = name === "sent" ? untitled().filter((d) => !d.from_name && d.as_deputy) : [];
+    fill(unread, !deputizing && strangers.length > 0 && notice(
+      h("p", "Titles show by themselves only for your contacts' deliveries. ", h("bdi", some([...new Set(strangers.map(senderOf))])), " named you a deputy, and is not among them."),
+      button(".small", "Read the titles", readAll)));
+    for (const d of untitled().filter((d) => d.from_name || deputizing && d.as_deputy)) {
+      if (asked.has(d.delivery)) continue;
       asked.add(d.delivery);
-      Object.assign(d, await get(`deliveries/${d.delivery}/label`, signal).catch(() => null));
+      const label = await get(`deliveries/${d.delivery}/label`, signal).catch(() => null);
+      Object.assign(known.find((now) => now.delivery === d.delivery) ?? d, label);
       draw();
     }
+  }
+  function readAll() {
+    deputizing = name === "sent";
+    readTitles();
   }
 
   fill(rows.el, loading("Reading the records…"));
@@ -73,7 +87,7 @@ export function listView(signal, name) {
     h("", h("label.check", h("input", { type: "checkbox", "aria-label": "Only those not signed for", onchange: ({ target }) => { unsigned = target.checked; draw(); } }), "Only those not signed for")),
     saveButton("History as CSV", "log.csv", "history.csv", unsaved));
   return [
-    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = fold(text); draw(); })),
-    tools && [tools, unsaved], trouble, h("section.card", rows.el),
+    h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = fold(text); draw(); readAll(); })),
+    tools && [heldCards(signal), tools, unsaved], trouble, unread, h("section.card", rows.el),
   ];
 }

@@ -7,7 +7,7 @@ import { input } from "./forms.js";
 // it takes files too, and passes on the further places that were picked.
 export function placePicker(label, initial = { text: "" }, onmore) {
   let picked = initial;
-  const box = input("place", initial.text, { required: !onmore, "aria-label": label, dir: null, placeholder: onmore && "A file or a folder on this computer" });
+  const box = input("place", initial.text, { required: !onmore, "aria-label": label, dir: null, placeholder: `${onmore ? "A file or a folder" : "A folder"} on this computer, or s3://BUCKET/PREFIX` });
   const chosen = () => (box.value === picked.text ? picked : { text: box.value });
   const onpick = ([first, ...more]) => {
     box.value = (picked = first).text;

@@ -1,3 +1,4 @@
+// @ts-check
 // Asks for the office's proxy and its login, for a user who has no terminal in which to set them.
 import { post } from "./api.js";
 import { h, toast } from "./dom.js";

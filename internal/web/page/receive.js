@@ -21,7 +21,7 @@ export function destination({ place = JSON.parse(localStorage.out ?? '{"text":"~
   };
 }
 
-export const updates = "Files that the sender has changed are replaced, and those that the sender has removed are deleted. Your own and edited files stay.";
+export const updates = "Files that the sender has changed are replaced, and those that the sender has removed are moved to a folder beside it. Your own and edited files stay.";
 
 const updateBox = (ticked) => tickBox("update", `Turn the earlier version in that folder into this one. ${updates}`, ticked);
 

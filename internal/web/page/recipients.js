@@ -6,15 +6,20 @@ import { showLinks } from "./links.js";
 import { isOpen, mayHaveFiles, recipientBadge } from "./states.js";
 import { befriend } from "./stranger.js";
 
+// dropped returns the revoked members of a team that still stands.
+const dropped = (r) => (r.revoked ? [] : r.team?.filter((member) => member.revoked) ?? []);
+
 // about says who stands behind a line.
 function about(r) {
   const admitted = r.member && r.member !== called(r) && `admitted as ${r.member}`;
+  if (r.team && r.owner) return h("small", "By an earlier version's link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`));
   if (r.team) {
     const took = (member) => `; ${called(member)} ${member.state === "complete" ? "signed" : "has the key"}${member.revoked ? ", but is revoked" : ""}`;
-    return h("small", h("bdi", `Team of ${some(r.team.filter((member) => !member.revoked || r.revoked).map(called), undefined, 6)}${r.team.filter(mayHaveFiles).map(took).join("")}`));
+    return h("small", h("bdi", `Team of ${some(r.team.filter((member) => !member.revoked || r.revoked).map(called), undefined, 6)}${r.team.filter(mayHaveFiles).map(took).join("")}${dropped(r).filter((member) => !mayHaveFiles(member)).map((member) => `; ${called(member)} is revoked`).join("")}`));
   }
-  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : r.link_lapses && !r.revoked ? `Link, ${r.lapsed ? "lapsed" : "lapses"} on ${when(r.link_lapses)}` : "Link");
-  return (admitted || !r.name) && h("small", h("bdi", admitted || (r.member ? `Not a contact: ${shortID(r.id)}` : "Not a contact")));
+  if (r.browser) return h("small", { title: "A browser saves and checks files, but does not sync them to the disk" }, `Link, used in a browser at ${r.page ?? "a page that the sender did not choose"} by `, h("code", { title: r.owner }, r.owner));
+  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : r.link_lapses && !r.revoked ? `Link, ${r.lapsed ? "lapsed" : "lapses"} on ${when(r.link_lapses)}` : r.page ? "Link for a browser" : "Link");
+  return r.id !== me.id && (admitted || !r.name) && h("small", h("bdi", admitted || (r.member ? `Not a contact: ${shortID(r.id)}` : "Not a contact")));
 }
 
 export function recipientsCard(edit) {
@@ -24,14 +29,16 @@ export function recipientsCard(edit) {
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
-    if (isGood(r)) return [r.lapsed ? act("Reissue", () => edit.restore(r)) : r.link && !r.owner && isOwn(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
+    if (isGood(r)) return [r.lapsed ? act("Reissue", () => edit.restore(r)) : r.link && !r.owner && isOwn(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r)),
+      dropped(r).length > 0 && act("Add again", () => edit.restoreMembers(r, dropped(r)), "Add people again to")];
     if (r.link) {
       const issued = d.recipients.filter((other) => other.link && other.name === r.name);
       return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
     }
-    return r.standing === "revoked" && act("Add again", () => edit.restore(r));
+    const needsLink = r.owner && !d.recipients.some((other) => other.link && other.name === r.name);
+    return [needsLink && act("Reissue", () => edit.restore({ name: r.name, link: true })), act("Add again", () => edit.restore(r))];
   }
-  const keepOwner = (r) => manages(d) && r.owner && !r.team && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
+  const keepOwner = (r) => manages(d) && r.owner && !r.browser && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
     button(".small.plain", "Make a contact", () => befriend("this house", r.owner, r.name), { "data-key": `contact ${r.id}`, "aria-label": `Make a contact of ${called(r)}` });
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),

@@ -4,8 +4,8 @@ import { badge, button, card, empty, fill, h, icon, latest, loading, notice, pro
 import { called, duration, sentence, size, when } from "./format.js";
 import { ask, choice, field, form, input, limitField, textarea } from "./forms.js";
 import { linkRow } from "./links.js";
-import { portableBox, symlinksField, weigher } from "./send.js";
 import { sourcePicker } from "./sources.js";
+import { openFilesBox, portableBox, symlinksField, weigher } from "./weigher.js";
 
 const day = 86400;
 
@@ -63,18 +63,19 @@ export function requestsView(signal) {
 export function uploadView(signal, r, link, back) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
   const to = called({ member: r.to_member, id: r.to }), usable = r.to !== me.id && ["open", "in_use"].includes(r.state);
-  const sources = sourcePicker(), symlinks = symlinksField(), portable = portableBox();
-  const contents = () => ({ ...sources.chosen(), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked });
+  const sources = sourcePicker(), symlinks = symlinksField(), portable = portableBox(), openFiles = openFilesBox();
+  const contents = () => ({ ...sources.chosen(), symlinks: symlinks.chosen(), portable: portable.control.checked, open_files: openFiles.control.checked });
   const scale = weigher(contents);
   const fields = h(".pad.stack", { onchange: scale.check }, sources.el,
     field("Title", input("title", "", { maxlength: 1024, spellcheck: null })), field("Note", textarea("note", "", { spellcheck: null })),
-    h(".columns", symlinks, limitField()), portable, scale.trouble, h("p.dim", "The link is good for one delivery. Once you send, it works on this computer only."));
+    h(".columns", symlinks.el, limitField()), portable, openFiles, scale.trouble, h("p.dim", "The link is good for one delivery. Once you send, it works on this computer only."));
   const another = button("", "Another link", back);
   return [
     h("header.top", h("", h("h1", "Send to ", h("bdi", to)), h("p.dim", "Your files are encrypted here, and the relays can't read them."))),
     h("dl.facts", fact("The link is for", h("bdi", r.name)), fact("At most", size(r.max_bytes)), fact("The link lapses", when(r.lapses)), fact("Status", badge(...states[r.state]))),
     !usable ? [notice(h("p", r.to === me.id ? "This is your own link. Pass it on." : "Nothing more can be sent by this link. Ask for a new one.")), h("", another)]
       : form(".page", card("What to send", null, fields), [scale.tally, another, h("button.primary", icon("up"), "Send the files")], async ({ title, note, limit }) => {
+        if (!(await scale.cleared())) return;
         await post("link/send", { ...contents(), link, title, note, limit }, signal);
         location.hash = "#/transfers";
       }),

@@ -28,8 +28,8 @@ function effects(d, r, people, left) {
 
 // askRevoke passes revoke the ids of the chosen members of a team, or none if the line itself is meant.
 export function askRevoke(d, r, revoke) {
-  const people = r.team?.filter(isGood) ?? [r], said = h(".stack");
-  const boxes = people.map((person) => h("input", { type: "checkbox", "data-name": called(person), checked: !r.team || !hasSigned(r), onchange: explain }));
+  const people = r.team?.filter(isGood).map((member) => (r.owner ? { ...member, name: r.name } : member)) ?? [r], said = h(".stack");
+  const boxes = people.map((person) => h("input", { type: "checkbox", "data-name": called(person), checked: people.length === 1 || !hasSigned(r), onchange: explain }));
   const ticked = (on) => people.filter((_, i) => boxes[i].checked === on);
   const itself = h("input", { type: "checkbox", "data-name": "The team itself", onchange: explain });
   function explain() {

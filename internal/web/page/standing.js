@@ -5,14 +5,14 @@ import { button, h } from "./dom.js";
 import { called, some } from "./format.js";
 import { holdersText } from "./holders.js";
 import { isHeld, isOpen, isPending } from "./states.js";
-import { deletion } from "./terms.js";
+import { deletion, oneCopy } from "./terms.js";
 import { verdictBadge } from "./verdicts.js";
 
 const meanings = {
   safe: "The relays hold every copy, as far as was checked, and can't read it. The sender can be offline.",
   short: "Some copies are missing or in doubt, and the relays make new ones. It is received from the others.",
-  endangered: "It can be received now, but parts would not outlast the loss of another relay.",
-  lost: "Parts of it can't be read. Unless their relays return, it must be sent again.",
+  endangered: "It can be received now, but parts would not outlast the loss of another relay. With the files, “baton heal” uploads the parts that have no copy.",
+  lost: "Parts of it can't be read. Their relays may return. Its sender, or a recipient who has the files, can run “baton heal”, which uploads only what is missing.",
   unknown: "The relays could not be asked in time. This page keeps trying.",
 };
 
@@ -23,7 +23,7 @@ function safety(d, verdict, upload) {
   if (!isHeld(d)) return d.standing === "delivered" ? "It has arrived, and the receipts are on record." : "It can no longer be received.";
   if (!meanings[verdict]) return h("span.dim", "Asking the relays…");
   const only = holdersText(d.held_only_on), cramped = only && (verdict === "short" || verdict === "endangered");
-  return [verdictBadge(verdict), " ", meanings[verdict], cramped && [" It may be held only ", h("bdi", only), ". If too few relays are left there, it stays so until the sender allows more."]];
+  return [verdictBadge(verdict), " ", meanings[verdict], verdict === "safe" && d.copies === 1 && [" ", h("strong", oneCopy)], cramped && [" It may be held only ", h("bdi", only), ". If too few relays are left there, it stays so until the sender allows more."]];
 }
 
 function waiting(d, upload) {

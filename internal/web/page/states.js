@@ -1,5 +1,5 @@
 // Where a delivery and its recipients stand, in a word.
-import { isActive, uploadOf } from "./board.js";
+import { isActive, transfersOf, uploadOf } from "./board.js";
 import { badge } from "./dom.js";
 
 export const isOpen = (d) => !d.released && !d.kept_for_later_version && !d.cancelled && d.standing !== "expired";
@@ -20,7 +20,7 @@ function uploadBadge(d) {
   return badge("warn", !upload ? "Not handed off" : isActive(upload) ? "Uploading" : "Upload stopped");
 }
 
-export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : d.replaced_by ? badge("quiet", "Replaced") : badge(...{
+export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : d.replaced_by ? badge("quiet", d.cancelled ? "Replaced and cancelled" : "Replaced") : badge(...{
   in_custody: d.named > 0 || d.partial ? ["info", "Awaiting receipts"] : ["warn", "All revoked"],
   delivered: ["good", "Delivered"],
   cancelled: ["quiet", "Cancelled"],
@@ -35,11 +35,16 @@ export function inboxBadge(d) {
   if (d.my_standing === "revoked") return badge("quiet", "Revoked");
   if (d.team_signed) return badge("good", "Your team has signed");
   if (!canReceive(d)) return deliveryBadge(d);
+  const downloads = transfersOf(d.delivery).filter((t) => !t.sending && isActive(t));
+  if (downloads.length > 0) return downloads.some((t) => t.state === "running") ? badge("info", "Receiving") : badge("quiet", "Queued");
+  if (d.my_percent !== undefined) return badge("info", `${d.my_percent}% downloaded`); // perhaps by a command, or on another computer
   return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Not signed yet"], failed: ["bad", "Failed"] }[d.my_standing]);
 }
 
 export function recipientBadge(d, r) {
   if (isPending(r) && !isOpen(d)) return badge("quiet", "Did not sign");
+  if (r.paused && r.standing === "receiving") return badge("quiet", r.percent > 0 ? `Paused at ${r.percent}%` : "In their queue");
+  if (r.has_part && r.standing === "receiving") return badge("info", "Has some files");
   return badge(...{
     waiting: r.lapsed ? ["warn", "Link lapsed"] : ["quiet", r.link && !r.owner ? "Link not used" : "Waiting"],
     receiving: r.stalled ? ["warn", r.percent > 0 ? `Stopped at ${r.percent}%` : "Opened"] : ["info", r.percent > 0 ? `Has ${r.percent}%` : "Opened"],

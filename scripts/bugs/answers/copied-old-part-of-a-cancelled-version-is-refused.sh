@@ -2,14 +2,8 @@
 # In the home that received it, an untouched folder of commit 9f0f77b updates with no extra step.
 # With that commit, Bob took only the sound of version 1. Alice cancels it, and sends version 2. He upgrades, and updates a copy of it.
 # Right: he gets the new sound. CONTROL=1 uses this program throughout.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --format 2 --relays 4 --users alice,bob,carol
 first=$BATON_9F0F77B; control && first=$B
 for d in picture sound titles; do rnd 2500000 film/$d/reel; done
 V1=$(send film --to bob) && B=$first as bob receive $V1 --out in --only sound >/dev/null 2>&1 || fail version 1

@@ -3,17 +3,15 @@
 # A correction has uploaded its own data, and waits for a holder of the borrowed data whose disk is unplugged. Meanwhile six holders of its own data die.
 # Twenty seconds later the disk is back. Alice stops the send once the record says `in_custody`.
 # Right: Bob can then receive it, as when no holder dies (CONTROL=1), and as with the last release. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 20s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=20s
 relay() { jq ".nodes[]|select(.name==\"relay-$1\").pid" $N/cluster.json; }
-$B dev up --dir $N --relays 6 >/dev/null || exit 2
+up --relays 6
 mkdir reel; head -c 8000000 /dev/urandom >reel/film
 v1=$(as alice send reel --to bob --copies 1 --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$v1" ] || exit 2
 $B dev add --dir $N --relays 6 >/dev/null || exit 2
 head -c 4000000 /dev/urandom >reel/sound; : >log
 BATON_HOME=$N/users/alice $B send reel --replaces $v1 --limit 1MB 2>log & pid=$!
-until grep -q ^uploading log; do kill -0 $pid || exit 2; sleep .1; done
+uploading $pid log
 sleep 2; kill $pid; wait $pid && exit 2; v2=$(awk '/^delivery /{print $2; exit}' log)
 mv $N/relay-0/store $N/relay-0/unplugged || exit 2
 BATON_HOME=$N/users/alice $B send reel --replaces $v1 --limit 200kB 2>log & pid=$!

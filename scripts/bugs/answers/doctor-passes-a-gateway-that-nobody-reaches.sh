@@ -1,9 +1,8 @@
 #!/bin/bash
 # A firewall shuts the port of the network's only gateway. Promise (docs/operators.md): `doctor --dir` checks a node's connections, and exits 1 on a problem.
 # Right: it exits 1, as it does for a record node whose port is shut (CONTROL=1). Needs jq and nft.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-$B dev up --dir $N --relays 3 --gateway 127.0.0.1:4441 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 3 --gateway 127.0.0.1:4441
 role=gateway; [ -n "$CONTROL" ] && role=record
 read -r name addr < <(jq -r "first(.nodes[] | select(.role == \"$role\")) | .name + \" \" + .addr" $N/cluster.json)
 $B doctor --dir $N/$name >/dev/null || exit 2

@@ -2,10 +2,8 @@
 # A running record node's firewall loses the rule that opens its port. Like any stateful firewall it keeps established connections, so the peers' old ones go on, but no user can connect.
 # Promise (docs/operators.md): `doctor --dir` checks a node's connections, and exits with 1 on a problem, as the last release does here.
 # CONTROL=1: the firewall cuts the old connections too. Needs root and nft.
-B=${BATON:?set BATON}; D=$(mktemp -d) || exit 2; chmod 755 "$D"; cd "$D" || exit 2
-unset HTTPS_PROXY https_proxy HTTP_PROXY http_proxy ALL_PROXY all_proxy NO_PROXY no_proxy
-trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; cd /; rm -rf "$D"' EXIT
-fail() { echo "set-up failed: $*"; exit 2; }
+. "${BUGS:?}/prelude.sh"
+chmod 755 "$W"
 # This namespace is "the Internet", on documentation addresses. Other machines are namespaces behind it.
 [ "$(ip -o link | grep -c 'state UP')" = 0 ] || fail "needs a network namespace of its own"
 mount -t tmpfs none /run && mkdir /run/netns || fail "mount"
@@ -19,7 +17,6 @@ machine() {
 }
 # daemon MACHINE LOG ARGUMENTS...
 daemon() { local h=$1 log=$2; shift 2; if [ "$h" = - ]; then "$B" "$@" >>"$log" 2>&1 & else nsenter --net="/run/netns/$h" "$B" "$@" >>"$log" 2>&1 & fi; }
-within() { local end=$((SECONDS + $1)); shift; until "$@" >/dev/null 2>&1; do ((SECONDS < end)) || return 1; sleep 0.5; done; }
 # records ADDRESS... makes a public network of five record nodes; the caller starts them.
 records() {
   local i=0 a; for a; do "$B" record init --dir rec$i --addr "$a" >$i.card 2>/dev/null || fail "record init"; i=$((i + 1)); done
@@ -39,7 +36,7 @@ echo "203.0.113.2 studio.example" >>hosts
 records studio.example:7441 192.0.2.1:744{2..5}; for i in 1 2 3 4; do record - $i; done
 daemon server rec0.log record run --dir rec0 --network net/network.json --metrics 127.0.0.1:9441
 count() { "$B" network status --dir net 2>&1 | grep -q "$1 of 5 nodes up"; }
-within 60 count 5 && sleep 25 && on server "$B" doctor --dir rec0 >/dev/null || fail "the record nodes are not up"
+within 60 'count 5 >/dev/null 2>&1' && sleep 25 && on server "$B" doctor --dir rec0 >/dev/null || fail "the record nodes are not up"
 state='ct state new'; [ "$CONTROL" != 1 ] || state=
 on router nft "add rule ip home wall ip daddr 192.168.1.2 tcp dport 7441 $state reject with tcp reset" || fail nft
 sleep "${WAIT:-130}"

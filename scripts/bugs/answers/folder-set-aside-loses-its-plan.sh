@@ -3,17 +3,9 @@
 # Bob's update is killed among its moves, and Alice cancels. While he has renamed the folder, he receives another package
 # into the same destination. He gives the folder its name back, and runs the update again.
 # Right: the folder is wholly one version. CONTROL=1 leaves the other package out.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 # killed FOLDER ARGS... runs Bob's receive, and kills it at its first move in that folder.
-killed(){ BATON_HOME=$W/net/users/bob strace -f -o trace -P "$W/$1" -e trace=renameat,renameat2 -e inject=renameat,renameat2:signal=KILL \
-  "$B" receive "${@:2}" --timeout 60s >killed.log 2>&1; [ $? = 137 ] || fail "no kill: $(tail -3 killed.log)"; }
 rnd 300000 film/a/reel1.mov; rnd 300000 film/z/reel2.mov; rnd 200000 film/a/cut.mov
 V1=$(send film --to bob,carol) && as bob receive $V1 --out out >/dev/null 2>&1 || fail version 1
 cp -a out/film v1

@@ -1,14 +1,8 @@
 #!/bin/bash
 # Version 2 only cuts a scene. Bob updates, deletes the folder, receives version 1 at the same path, and updates again.
 # Right: the scene goes. CONTROL=1 has the first folder at another path.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 get(){ as bob receive $1 --out "${@:2}" || fail receive; }
 rnd 3000 film/reel; rnd 3000 film/scene; V1=$(send film --to bob,carol) || fail version 1
 rm film/scene; V2=$(send film --replaces $V1) || fail version 2

@@ -2,15 +2,8 @@
 # docs/versions.md: an untouched folder updates; where the home lacks the checksums, the refusal points to `baton check` of the earlier version.
 # Bob's home is on a disk with just enough room for `receive` to exit 0, with no warning. He makes room, and later updates the untouched folder.
 # Right: it updates, or the refusal advises `check`, which does cure it. Needs root, for a tmpfs. CONTROL=1 leaves room.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; umount -l "$W/disk"; rm -rf "$W"' EXIT
-"$B" dev up --dir net --relays 3 >/dev/null 2>&1 || fail network
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 3
 rnd 5000000 film/a.mov; rnd 100 film/notes; V1=$(send film --to bob) || fail version 1
 mkdir disk; mount -t tmpfs -o size=1M none disk || fail disk
 mv net/users/bob fresh; ln -s $W/disk/home net/users/bob

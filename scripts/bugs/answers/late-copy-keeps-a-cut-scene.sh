@@ -2,14 +2,8 @@
 # docs/versions.md: --overwrite turns the earlier version in that folder into the new one.
 # Version 2 only cuts a scene. After it is sent, Bob copies version 1, and updates the original. Then he updates the copy to version 3.
 # Right: the cut scene is gone from the copy. CONTROL=1 skips the first update.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 2500000 film/scene1.mov; rnd 2500000 film/scene9.mov
 V=$(send film --to bob) && as bob receive $V --out out >/dev/null 2>&1 || fail version 1
 rm film/scene9.mov; V=$(send film --replaces $V) || fail version 2

@@ -1,14 +1,8 @@
 #!/bin/bash
 # Version 2 cuts a scene and adds a file. Bob updates, moves the folder, goes back to version 1, and updates again.
 # Right: the scene goes, since baton itself had brought it back. CONTROL=1 does not move the folder.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 get(){ as bob receive $1 --out "${@:2}" || fail receive; }
 rnd 3000 film/reel; rnd 3000 film/scene; V1=$(send film --to bob,carol) || fail version 1
 rm film/scene; rnd 100 film/new; V2=$(send film --replaces $V1) || fail version 2

@@ -2,17 +2,13 @@
 # Promise: a receipt means that the destination held the whole package; a drive that can't hold the names gives exit 5.
 # The package has Mix.wav and mix.wav with equal bytes. Bob's exFAT drive is refused, and as the hint advises he takes one with --only.
 # Right: no receipt is signed for that part. CONTROL=1 uses a drive that tells case apart.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 4 --users alice,bob,carol
 mkdir film mnt; echo stereo >film/Mix.wav; cp film/Mix.wav film/mix.wav
 id=$(as alice send film --to bob --json | field delivery) || exit 2
 if [ -z "$CONTROL" ]; then
   truncate -s 64M img && mkfs.exfat img >/dev/null && loop=$(losetup -f --show img) || exit 2
   mount.exfat-fuse $loop mnt >/dev/null 2>&1; code=$?; losetup -d $loop; [ $code = 0 ] || exit 2
-  trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; umount -l $D/mnt; rm -rf $D' EXIT
   as bob receive $id --out mnt; [ $? = 5 ] || exit 2
 fi
 as bob receive $id --out mnt --only Mix.wav || exit 2

@@ -2,14 +2,12 @@
 # A receive runs out of descriptors half-way (prlimit lowers its limit, as when a program that embeds it opens many files). That passes by
 # itself, and a rerun ends well, but `failed` is put on record, which is for what no waiting cures.
 # Right: the record does not say `failed`. CONTROL=1 leaves the limit. Needs jq and prlimit.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-$B dev up --dir $N --relays 3 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 3
 mkdir reel; head -c 6000000 /dev/urandom | split -b 10000 -a 3 - reel/f
 id=$(as alice send reel --to bob --json --timeout 60s 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 BATON_HOME=$N/users/bob $B receive $id --out got --limit 600kB --timeout 20s >/dev/null 2>said & receive=$!
-sleep 4; [ -n "$CONTROL" ] || prlimit --pid $receive --nofile=8:8 || exit 2
+await "grep -q ^receiving said || ended $receive"; sleep 3; [ -n "$CONTROL" ] || prlimit --pid $receive --nofile=8:8 || exit 2
 wait $receive; rc=$?; state=$(as alice status $id --json | jq -r '.recipients[0].state')
 echo "exit $rc: $(grep '^baton:' said | head -1 | cut -c1-200); on record: $state"
 [ $rc != 0 ] || [ -n "$CONTROL" ] || exit 2

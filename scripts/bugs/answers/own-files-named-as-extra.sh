@@ -3,19 +3,16 @@
 # The receive signs, and names the only copies of those as "not in the package" (JSON: extra). Whoever clears the extras deletes signed-for files, and
 # until then `check` exits 4 for the folder that was just signed for (V1, V3, V5, V12). Right: the names arrive, or the receive refuses; never is a file
 # of the package called extra. Needs exfat-fuse and exfatprogs. CONTROL=1 uses a folder that tells case apart.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d) && cd "$W" || exit 2; P=
-trap '[ -n "$P" ] && kill $P 2>/dev/null; cd "$W"; umount -l drive 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; rm -rf "$W"' EXIT
-bad(){ echo "setup failed: $1"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}"; }
-send(){ D=$(as alice send "$@" --timeout 60s --json | jq -r .delivery); [ ${#D} = 64 ] || bad "the send"; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || bad "no network"
-exfat(){ truncate -s 100M img && mkfs.exfat img >/dev/null && L=$(losetup -f --show img) || bad "no exfatprogs"; mkdir drive; mount.exfat-fuse $L drive >/dev/null 2>&1; r=$?; losetup -d $L; [ $r = 0 ] || bad "no exfat-fuse"; }
+. "${BUGS:?}/prelude.sh"
+send(){ D=$(as alice send "$@" --timeout 60s --json | jq -r .delivery); [ ${#D} = 64 ] || fail "the send"; }
+up --relays 4 --users alice,bob,carol
+exfat(){ truncate -s 100M img && mkfs.exfat img >/dev/null && L=$(losetup -f --show img) || fail "no exfatprogs"; mkdir drive; mount.exfat-fuse $L drive >/dev/null 2>&1; r=$?; losetup -d $L; [ $r = 0 ] || fail "no exfat-fuse"; }
 if [ -n "${CONTROL:-}" ]; then mkdir drive; else exfat; fi
 mkdir -p film/audio; echo "mix 1" > film/audio/mix.wav; echo notes > film/notes.txt; echo old > film/dropped.txt
-send film --to bob; as bob receive $D --out drive --timeout 60s >/dev/null 2>&1 || bad "version 1"
+send film --to bob; as bob receive $D --out drive --timeout 60s >/dev/null 2>&1 || fail "version 1"
 mv film/audio film/Audio; mv film/notes.txt film/Notes.txt; echo "mix 2" > film/Audio/mix.wav; rm film/dropped.txt
 send film --to bob; as bob receive $D --out drive --overwrite --timeout 60s --json > result; rc=$?
-[ $rc = 5 ] && { echo "refused"; exit 0; }; [ $rc = 0 ] || bad "version 2"
+[ $rc = 5 ] && { echo "refused"; exit 0; }; [ $rc = 0 ] || fail "version 2"
 jq -r '.extra[]?' result | while read -r path; do rm -r "$path"; done
 as bob check $D drive/film && exit 0
 echo "FAULT: it signed, and named its own files as extra: $(jq -r '.extra[]' result | xargs -n1 basename | xargs). Without those, the folder holds: [$(ls drive/film | xargs)]"; exit 1

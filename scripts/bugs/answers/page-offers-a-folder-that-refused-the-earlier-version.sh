@@ -2,22 +2,15 @@
 # The page offers the folder where the earlier version went, and adds no update to another package of that name.
 # Version 1 is refused in downloads, where Carol's "reel" is in the way. Bob takes a part into another folder. He then updates on the page, in the folder that it offers.
 # Right: her package is untouched. CONTROL=1 leaves the refused try out. Needs jq and curl.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
-rnd 100 hers/reel/z.txt; X=$(as carol send hers/reel --to bob --json | jq -er .delivery) && as bob receive $X --out downloads >/dev/null || fail "Carol's reel"
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
+rnd 100 hers/reel/z.txt; X=$(as carol send hers/reel --to bob --json | jq -r '.delivery // empty' | grep .) && as bob receive $X --out downloads >/dev/null || fail "Carol's reel"
 rnd 100 reel/a.txt; rnd 100 reel/b.txt; V1=$(send reel --to bob) || fail version 1
 control || { as bob receive $V1 --out downloads; [ $? = 5 ] || fail "no refusal"; }
 as bob receive $V1 --out work --only a.txt >/dev/null || fail part
 rnd 200 reel/a.txt; V2=$(send reel --replaces $V1) || fail version 2
 BATON_HOME=$W/net/users/bob "$B" ui --json >ui 2>/dev/null & pid=$!
 for _ in $(seq 200); do [ -s ui ] && break; sleep .1; done
-api(){ curl -sS --noproxy "*" -H "Authorization: Bearer ${token:-}" ${2:+-d "$2"} "${url%#*}api/$1"; }
 url=$(head -n 1 ui | jq -r .url); token=$(api session "{\"key\":\"${url#*key=}\"}" | jq -er .token) || { kill $pid; fail page; }
 row(){ for _ in $(seq 100); do api transfers | jq -ce ".transfers[] | select(.number == $1 and (.state == \"done\" or .state == \"failed\"))" && return; sleep .2; done; return 1; }
 place=$(api deliveries/$V2 | jq -c .earlier_in); echo "the page offers $place"

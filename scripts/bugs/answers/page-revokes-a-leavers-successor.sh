@@ -2,19 +2,9 @@
 # No faults. Promise (docs/versions.md): a team is revoked only by its name; if you revoke its people, others can take their place.
 # Version 1 is for Sound=bob, and version 2, which is being uploaded, for Sound=dave. In the dialog "Revoke people of Sound?" Alice revokes Bob.
 # Right: Dave receives version 2, as after `baton revoke --to bob` (CONTROL=1). Needs jq, curl, node and chromium.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-unset HTTPS_PROXY https_proxy NO_PROXY no_proxy
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
 send() { as $1 send "${@:2}" --json 2>said | jq -r 'select(.safe).delivery' | grep .; }
-api() { curl -sS -H "Authorization: Bearer $token" ${2:+-d "$2"} "${url%#*}api/$1"; }
-page() { # starts the page of a user as $ui
-  : >ui; BATON_HOME=$N/users/$1 $B ui --json >ui 2>/dev/null & ui=$!
-  for _ in $(seq 200); do [ -s ui ] || sleep .1; done
-  url=$(head -n 1 ui | jq -r .url); token=$(api session "{\"key\":\"${url#*key=}\"}" | jq -er .token) || exit 2
-}
-row() { for _ in $(seq 600); do api transfers | jq -c ".transfers[0] | select($1)" | grep . && return; sleep .1; done; api transfers >&2; return 1; }
-$B dev up --dir $N --relays 3 --users alice,bob,carol,dave >/dev/null || exit 2
+up --relays 3 --users alice,bob,carol,dave
 mkdir reel; echo 1 >reel/film; v1=$(send alice reel --to carol --to-any Sound=bob) || exit 2
 head -c 3000000 /dev/urandom >reel/new; next=(reel --replaces $v1 --to carol --to-any Sound=dave)
 BATON_HOME=$N/users/alice $B send "${next[@]}" --limit 50kB >/dev/null 2>&1 & pid=$!

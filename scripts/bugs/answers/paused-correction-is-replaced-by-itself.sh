@@ -1,12 +1,11 @@
 #!/bin/bash
 # Promise: a pause costs time, never an error. A correction's only recipient is revoked during its upload, and the send is paused for 12 s just
 # after its handoff, while a relay dies. Right: it exits 0, as when no relay dies (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $sending; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
+. "${BUGS:?}/prelude.sh"
 export BATON_HOME=$N/users/alice
-$B dev up --dir $N --relays 4 >/dev/null || exit 2
+up --relays 4
 mkdir reel; echo 1 >reel/film; mkfifo said
-v1=$($B send reel --to bob --json 2>/dev/null | jq -er 'select(.safe).delivery') || exit 2
+v1=$($B send reel --to bob --json 2>/dev/null | jq -r 'select(.safe).delivery' | grep .) || exit 2
 head -c 1000000 /dev/urandom >reel/scene
 $B send reel --replaces $v1 --limit 200kB --timeout 60s >result 2>said & sending=$!
 while read -r line; do

@@ -2,16 +2,9 @@
 # Two of five record nodes lose their stores' disks on a quiet network (WAY=ro: the disks turn read-only). No write can succeed from then on.
 # Promise (operators.md): a node "is healthy only while it can vote and write"; `network status` "exits 75 if too few record nodes work"; baton_record_ready.
 # Right: status exits 75, as when the disks are full (CONTROL=1). Needs jq and curl.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-await() { for _ in $(seq 200); do eval "$1" && return; sleep .3; done; echo "never: $1"; exit 2; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; await "[ ! -e /proc/$p/exe ]"; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
+. "${BUGS:?}/prelude.sh"
 send() { id=$(as alice send "$@" --to bob --timeout 60s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2; }
-$B dev up --dir $N --relays 3 --time-scale 20 >/dev/null || exit 2; echo film >film; send film
-get() { curl -s --noproxy '*' 127.0.0.1:$1; }
+up --relays 3 --time-scale 20; echo film >film; send film
 for i in 0 1; do
   S=$N/record-$i/store; stop record-$i; mv $S store$i; mkdir $S; truncate -s 64M img$i
   mkfs.ext4 -q -m 0 img$i && mount -o loop,errors=remount-ro img$i $S && cp -a store$i/. $S || exit 2

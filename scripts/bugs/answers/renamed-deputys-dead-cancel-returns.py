@@ -2,25 +2,7 @@
 # Promise (docs/reference.md, Deputies): a `deputy remove` that exits 0 has overruled any change that she had only begun, and edits work until the data is deleted.
 # Deputy Dora's `cancel` reaches one record node of five. Alice removes her, with exit 0. The nodes restart in turn, as for an upgrade. Alice names Dora again.
 # Right: Alice can still add a recipient, and remove Dora again, as without the restarts (CONTROL=1).
-import json, os, shutil, signal, socket, subprocess, sys, tempfile, threading, time
-from concurrent.futures import ThreadPoolExecutor
-
-BATON, CONTROL = os.environ["BATON"], os.environ.get("CONTROL")
-work = tempfile.mkdtemp()
-net, started = work + "/net", []
-
-
-def end(code, text):
-    for process in started:
-        process.kill()
-    subprocess.run([BATON, "dev", "down", "--dir", net], capture_output=True)
-    shutil.rmtree(work, ignore_errors=True)
-    print(text, flush=True)
-    os._exit(code)
-
-
-sys.excepthook = lambda *error: end(2, f"setup failed: {error[1]!r}")
-home = lambda user: {**os.environ, "BATON_HOME": f"{net}/users/{user}"}
+from prelude import *
 
 
 def baton(user, *args, must=True, quiet=False):
@@ -71,14 +53,14 @@ def failing_line(spared, calls):
     return f"http://127.0.0.1:{server.getsockname()[1]}", failed
 
 
-subprocess.run([BATON, "dev", "up", "--dir", net, "--relays", "4", "--users", "alice,bob,carol,dora"], check=True, capture_output=True)
+up("--relays", "4", "--users", "alice,bob,carol,dora")
 nodes = json.load(open(net + "/cluster.json"))["nodes"][:5]
 baton("alice", "deputy", "add", "dora")
 with open(work + "/film", "w") as film:
     film.write("film")
 id = baton("alice", "send", "film", "--to", "bob")["delivery"]
 proxy, failed = failing_line([int(nodes[0]["addr"].split(":")[1])], 4)  # her fourth turn asks for the votes
-started.append(dora := subprocess.Popen([BATON, "cancel", id], env={**home("dora"), "HTTPS_PROXY": proxy, "NO_PROXY": "", "no_proxy": ""}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+started.append(dora := subprocess.Popen([BATON, "cancel", id], env={**home("dora"), "HTTPS_PROXY": proxy}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
 assert failed.wait(10)
 time.sleep(0.7)
 dora.terminate()

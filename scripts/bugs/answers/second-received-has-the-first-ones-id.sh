@@ -2,12 +2,10 @@
 # Promise U14 (docs/scripting.md, Events): "Something that happens again gets a new id". Hooks drop repeats by the id.
 # Bob runs his watch on a spare folder for a while, and then on the main one again, which fetches the delivery anew.
 # Right: each `received` with a path of its own has an id of its own. CONTROL=1 leaves the spare folder out. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s; }
-send() { as "$1" send "${@:2}" --json 2>/dev/null | jq -er 'select(.safe).delivery'; }
-$B dev up --dir $N --relays 4 >/dev/null || exit 2
-printf '#!/bin/sh\necho "$BATON_EVENT $BATON_EVENT_ID $BATON_PATH" >>%s/heard\n' $D >hook; chmod +x hook; touch heard
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
+send() { as "$1" send "${@:2}" --json 2>/dev/null | jq -r 'select(.safe).delivery' | grep .; }
+up --relays 4
+printf '#!/bin/sh\necho "$BATON_EVENT $BATON_EVENT_ID $BATON_PATH" >>%s/heard\n' $W >hook; chmod +x hook; touch heard
 watch() { as bob watch --once --from alice "$@"; }
 watch --out main --exec ./hook || exit 2
 echo film >reel; send alice reel --to bob >/dev/null || exit 2

@@ -2,11 +2,8 @@
 # Promise (docs/reference.md, Lists of recipients): nobody is dropped silently; only lines that start with "# " are comments.
 # Rows are pasted from a spreadsheet, so tabs part the cells. Carol's first cell is "########", as a spreadsheet shows a date that does not fit.
 # Right: Carol is a recipient, or the list is refused, as it is with commas (CONTROL=1).
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 4 --users alice,bob,carol
 bob=$(as bob id --json | field id) && carol=$(as carol id --json | field id) || exit 2
 printf 'Due\tName\tID\r\n1/9/2027\tbob\t%s\r\n########\tcarol\t%s\r\n' $bob $carol >crew.txt
 [ -z "$CONTROL" ] || sed -i 's/\t/,/g' crew.txt

@@ -1,14 +1,9 @@
 #!/bin/bash
 # docs/versions.md: two corrections that are uploaded at the same time have the same number, and the report says who has which version.
 # Carol signs for one of them. Right: the report of the other does not list her beside "this one". CONTROL=1 sends them one after the other.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+send(){ as alice send "$@" --json | jq -r 'select(.safe).delivery' | grep .; }
+up --relays 4 --users alice,bob,carol
 rnd 1000 a/film; rnd 3000000 b/film; rnd 1000 c/film; V1=$(send a/film --to bob,carol) || fail version 1
 if control; then other=$(send c/film --replaces $V1) && ours=$(send b/film --replaces $other) || fail versions
 else

@@ -2,19 +2,11 @@
 # Two of five record nodes share a site, whose firewall cuts them off from the other nodes, the relays and the users; the monitor still scrapes them. Nobody can send or
 # sign, yet the two call each other, so all five give baton_record_ready 1, and no alert in packaging/alerts.yml holds (O16: no quorum, nodes down; a variant of
 # no-quorum-without-alert). Right: an alert holds, as when the two can't reach each other either (CONTROL=1). The two run as another user, for the firewall's sake.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $R/store $D/drive; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-ask() { as "$@" --json --timeout 60s 2>/dev/null | tail -1; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-relay() { for _ in $(seq ${2:-60}); do [ "$($B relay status --dir $R --json 2>/dev/null | jq "$1")" = true ] && return; sleep 1; done; false; }
+. "${BUGS:?}/prelude.sh"
 add() { $B network invite --dir $N --relay $2 >$1.invite 2>/dev/null && $B relay init $1.invite --dir $N/$1 --addr 127.0.0.1:$3 --capacity 10GB --uplink 1Gbit "${@:4}" >/dev/null 2>&1 && start $1; }
-lots() { find $N/$1/ -name '*.lot' | wc -l; }
-$B dev up --dir $N --relays 5 --time-scale 20 >/dev/null || exit 2; echo film > f; id=$(ask alice send f --to bob | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
+up --relays 5 --time-scale 20; echo film > f; id=$(ask alice send f --to bob | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 get() { python3 -c 'import sys,http.client as h; c=h.HTTPConnection("127.0.0.1",int(sys.argv[1]),timeout=10); c.request("GET",sys.argv[2]); print(c.getresponse().read().decode().strip())' "$@" 2>/dev/null; }
-chmod 755 $D $N
+chmod 755 $W $N
 for i in 0 1 2 3 4; do
   stop record-$i; ((i > 1)) || chown -R 1234:1234 $N/record-$i; start record-$i --metrics 127.0.0.1:944$i
   for _ in {1..100}; do [ "$(get 944$i /healthz)" = ok ] && break; sleep .3; done

@@ -2,14 +2,8 @@
 # An update ends wholly old or wholly new; docs/versions.md: --overwrite deletes an unchanged file that the sender has removed.
 # Version 2 cuts a scene from a folder that is read-only during Bob's update. He makes it writable, and runs the same command again.
 # Right: the cut scene is gone in the end. CONTROL=1 leaves the folder writable.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 2500000 film/reel/scene1.mov; rnd 2500000 film/reel/scene9.mov
 V1=$(send film --to bob) && as bob receive $V1 --out out >/dev/null 2>&1 || fail version 1
 rm film/reel/scene9.mov; rnd 100 film/notes.txt; V2=$(send film --replaces $V1) || fail version 2

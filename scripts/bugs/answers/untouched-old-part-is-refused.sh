@@ -3,14 +3,8 @@
 # With that commit, Bob took only the sound of version 1. He upgrades baton, and asks for the sound of version 2.
 # Right: he gets it. CONTROL=1 uses this program throughout. EDIT=rest: he had all of version 1 and took one folder of version 2, and now wants the rest.
 # EDIT=revoke: he had all of version 1, and Alice has revoked him from it since she sent version 2.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --format 2 --relays 4 --users alice,bob,carol
 old(){ BATON_HOME=$W/net/users/$1 "$BATON_9F0F77B" "${@:2}" --timeout 60s; }
 first=old; control && first=as
 for d in picture sound titles; do rnd 2500000 film/$d/reel; done

@@ -2,14 +2,8 @@
 # docs/versions.md: an update "lists the files that were added, changed and removed".
 # Bob has version 1, and takes only the new trailer of version 2. Version 3 cuts the trailer, and he updates to it.
 # Right: the trailer stays, or is listed as removed. CONTROL=1 takes all of version 2.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 2500000 film/reel.mov
 V1=$(send film --to bob) && as bob receive $V1 --out out >/dev/null 2>&1 || fail version 1
 rnd 2500000 film/trailer.mov; rnd 2600000 film/reel.mov; only=(--only trailer.mov); control && only=()

@@ -2,11 +2,10 @@
 # Promise: a send that the last release has begun resumes after the upgrade, and a rerun makes no edit. Alice revokes Bob in version 1, and lets
 # him into version 2 with --again. The last release makes her give --again for version 3 too. That send is killed; she upgrades, and runs it again.
 # Right: Bob gets version 3, as when the last release runs it again (CONTROL=1). HOUSE=1 gives a revoked house a new link instead. Needs jq.
-NEW=${BATON:?}; B=${BATON_9F0F77B:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $NEW dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
-send() { as alice send reel "$@" --json 2>said | tee result | jq -er 'select(.safe).delivery'; }
-$NEW dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+NEW=${BATON:?}; B=${BATON_9F0F77B:?}
+send() { as alice send reel "$@" --json 2>said | tee result | jq -r 'select(.safe).delivery' | grep .; }
+$NEW dev up --dir $N --format 2 --relays 4 --users alice,bob,carol >/dev/null || exit 2
 mkdir reel; head -c 100000 /dev/urandom >reel/film
 if [ "$HOUSE" ]; then
   who=North; v1=$(send --to carol --to-link North) || exit 2

@@ -2,12 +2,10 @@
 # Promise (docs/scripting.md, Events): a run with another program does not use up a hook's events.
 # The ingest service (watch --exec ./ingest) ran with the last release, and is stopped for the upgrade. Someone tries the new program once with --exec ./try, and starts the service again.
 # Right: ingest gets `received` for what came meanwhile, as when the service had run with this program (CONTROL=1).
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 old=${BATON_9F0F77B:?}; [ -z "$CONTROL" ] || old=$B
 watch() { as bob watch --from alice --out in --once --exec "$1" >/dev/null; }
-$B dev up --dir $N --relays 4 >/dev/null || exit 2
+up --format 2 --relays 4
 for hook in ingest try; do printf '#!/bin/sh\necho "$BATON_EVENT ${BATON_PATH##*/}" >>$0.log\n' >$hook; chmod +x $hook; done
 echo 1 >reel1; echo 2 >reel2
 as alice send reel1 --to bob >/dev/null 2>&1 && B=$old watch ./ingest && grep -q 'received reel1' ingest.log || exit 2

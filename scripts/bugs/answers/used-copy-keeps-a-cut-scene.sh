@@ -1,14 +1,8 @@
 #!/bin/bash
 # docs/versions.md: a removed file is deleted from a copy that missed a version, if the copy is on ext4, XFS, Btrfs or F2FS and was made before that version was sent.
 # Version 2 only cuts a scene. Bob updates his earlier copy to version 3, one file first and then the rest. Right: the scene is gone. CONTROL=1 takes no part first.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 df -T . | grep -qE 'ext4|xfs|btrfs|f2fs' || fail "file system"
 rnd 3000 film/reel/a; rnd 3000 film/reel/scene; rnd 30 film/notes
 V1=$(send film --to bob) && as bob receive $V1 --out in >/dev/null || fail version 1

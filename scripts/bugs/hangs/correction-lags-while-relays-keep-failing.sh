@@ -1,10 +1,9 @@
 #!/bin/bash
 # Every 3.5 s another of nine relays freezes for 8 s. Alice sends a correction that borrows, and then the same files whole.
 # Right: the correction takes at most 20 s longer, as when no relay freezes (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); kill -CONT "${relays[@]}"; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-send() { BATON_HOME=$N/users/alice timeout 150 $B send reel "$@" --json 2>>log | tee out | jq -er 'select(.safe).delivery'; }
-$B dev up --dir $N --relays 9 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+send() { BATON_HOME=$N/users/alice timeout 150 $B send reel "$@" --json 2>>log | tee out | jq -r 'select(.safe).delivery' | grep .; }
+up --relays 9 --users alice,bob,carol
 relays=($(jq '.nodes[] | select(.role == "relay").pid' $N/cluster.json))
 mkdir reel; head -c 30000000 /dev/urandom >reel/film
 v1=$(send --to bob) || exit 2

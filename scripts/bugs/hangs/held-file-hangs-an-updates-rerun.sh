@@ -3,15 +3,8 @@
 # On Windows a player has a file open that an update must replace. The update says so, and exits with 75 after its --timeout, half done.
 # Bob runs it again, as advised. Right: that run keeps its timeout too. CONTROL=1 closes the file before the rerun.
 # Needs Wine, MinGW and 1 GB. It builds baton.exe as internal/lab/kit/wine does, unless BATON_EXE names one.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
 export WINEPREFIX=$W/wine WINEDEBUG=-all WINEDLLOVERRIDES=mscoree,mshtml,winemenubuilder.exe= DISPLAY= LC_ALL=C.UTF-8
-trap 'exec 2>/dev/null; wineserver -k; wineserver -w; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
 exe=${BATON_EXE:-$W/baton.exe}
 if [ ! -e "$exe" ]; then
   at=$(go -C "$BATON_SRC" env GOROOT)/src/internal/syscall/windows/at_windows.go
@@ -30,7 +23,7 @@ int main(int c, char **v) {
   for (fclose(fopen("held", "w")); GetFileAttributesA("held") != INVALID_FILE_ATTRIBUTES;) Sleep(100);
 }
 C
-"$B" dev up --dir net --relays 3 >/dev/null 2>&1 || fail network
+up --relays 3
 receive(){ BATON_HOME=Z:$W/net/users/bob timeout -s KILL 45 wine "$exe" receive "$@" --out in --timeout 6s 2>&1 | cat; return ${PIPESTATUS[0]}; }
 mkdir film; echo 1 | tee film/{a,b,c}; V1=$(send film --to bob) && receive $V1 || fail version 1
 echo 22 | tee film/{a,b,c}; V2=$(send film --replaces $V1) || fail version 2

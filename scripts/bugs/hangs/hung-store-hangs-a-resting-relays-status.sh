@@ -1,16 +1,8 @@
 #!/bin/bash
 # The store of a relay that rests outside its hours hangs, as a share does. Promise (volunteers.md): the relay "says why in `status`".
 # Right: `relay status` names the disk, as when the relay is at work (CONTROL=1). Needs jq, curl and bindfs.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-await() { for _ in $(seq 200); do eval "$1" && return; sleep .3; done; echo "never: $1"; exit 2; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; await "[ ! -e /proc/$p/exe ]"; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-listed() { await "$B relay status --dir $N/$1 2>&1 | grep -q '^Roster *listed'"; }
-send() { id=$(as alice send "$@" --to bob --timeout 60s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2; }
-$B dev up --dir $N --relays 1 --time-scale 20 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 1 --time-scale 20
 stop relay-0; mv $R/store disk; mkdir $R/store; bindfs -f disk $R/store & share=$!; await "mountpoint -q $R/store"
 [ -n "$CONTROL" ] || $B relay set --dir $R --hours $(date -d +5hours +%H):00-$(date -d +15hours +%H):00 >/dev/null || exit 2
 start relay-0 --metrics 127.0.0.1:9440

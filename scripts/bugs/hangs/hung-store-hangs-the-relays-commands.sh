@@ -2,16 +2,9 @@
 # Promise (docs/volunteers.md): if the disk is "stalled, the relay ... says why in `status`"; (scripting.md) `--timeout` exits 75 after that long without progress.
 # Only the store's disk hangs, as a share does; the relay's own folder is sound. Right: `relay status` names the trouble, and `drain --timeout`, `backup`,
 # `doctor` and /healthz come to an end. CONTROL=1: the disk disappears instead. Needs jq, curl and bindfs.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-await() { for _ in $(seq 200); do eval "$1" && return; sleep .3; done; echo "never: $1"; exit 2; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; await "[ ! -e /proc/$p/exe ]"; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-listed() { await "$B relay status --dir $N/$1 2>&1 | grep -q '^Roster *listed'"; }
+. "${BUGS:?}/prelude.sh"
 send() { id=$(as alice send "$@" --to bob --timeout 60s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2; }
-$B dev up --dir $N --relays 3 --time-scale 20 >/dev/null || exit 2
+up --relays 3 --time-scale 20
 stop relay-0; mv $R/store disk; mkdir $R/store; bindfs -f disk $R/store & share=$!; await "mountpoint -q $R/store"
 start relay-0 --metrics 127.0.0.1:9440; listed relay-0; head -c 3000000 /dev/urandom >film; send film
 if [ -z "$CONTROL" ]; then kill -STOP $share; sleep 32; else umount -l $R/store; sleep 5; fi

@@ -2,13 +2,10 @@
 # No faults. Promise (docs/reference.md): with gateways, every command works where only port 443 is open.
 # Twelve members download through a gateway that has 1,024 open files. Each then runs `baton inbox` beside the download, one after another.
 # Right: all get their lists, as with a high limit (CONTROL=1). Needs root, nft, setpriv, prlimit and jq.
-[ -n "$INSIDE" ] || exec env INSIDE=1 unshare -n "$0" "$@"
-ip link set lo up || exit 2
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); wait; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-unset HTTPS_PROXY https_proxy; office="setpriv --regid 4242 --clear-groups $B"; members=$(seq -s, -f u%g 12)
-$B dev up --dir $N --relays 12 --gateway 127.0.0.1:443 --users alice,$members >/dev/null || exit 2
-gateway=$(jq '.nodes[] | select(.role == "gateway").pid' $N/cluster.json); kill $gateway; while kill -0 $gateway 2>/dev/null; do sleep 0.1; done
+. "${BUGS:?}/prelude.sh"
+office="setpriv --regid 4242 --clear-groups $B"; members=$(seq -s, -f u%g 12)
+up --relays 12 --gateway 127.0.0.1:443 --users alice,$members
+gateway=$(jq '.nodes[] | select(.role == "gateway").pid' $N/cluster.json); kill $gateway; await "ended $gateway"
 $B gateway set --dir $N/gateway-0 --limit 60Mbit >/dev/null || exit 2
 $([ "$CONTROL" ] || echo prlimit --nofile=1024) $B gateway run --dir $N/gateway-0 >log 2>&1 &
 head -c 100000000 /dev/urandom >film

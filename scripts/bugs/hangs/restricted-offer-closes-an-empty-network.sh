@@ -2,11 +2,9 @@
 # Promise (docs/promises.md): no few members close admission. Alice's send is restricted to three of eight volunteers, and needs
 # nearly all their room. It waits for her own small delivery, which she cancels after Carol has sent a small one too.
 # Right: Dave's 100 kB are handed off on the nearly empty network, as without Alice's large send (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -rp); $B dev down --dir $N >/dev/null; wait; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
+. "${BUGS:?}/prelude.sh"
 send() { head -c $2 /dev/urandom >$1.file; as $1 send $1.file --to bob --timeout 30s --json 2>$1.err | tee $1.log | jq -r 'select(.safe).delivery'; }
-$B dev up --dir $N --relays 8 --capacity 200MB --users alice,bob,carol,dave --time-scale 20 >/dev/null || exit 2
+up --relays 8 --capacity 200MB --users alice,bob,carol,dave --time-scale 20
 $B network status --dir $N --relays --json | jq -r '[.. | .volunteer? | strings] | unique | .[:3][]' >three
 truncate -s 200MB large
 room=$(as alice send large --to bob --volunteers three --timeout 5s 2>&1 | tee dry | grep -oP 'can keep \K[0-9]+(?=[.0-9]* MB)' | head -1)

@@ -2,16 +2,14 @@
 # A page is damaged in a record node that is running. One bit flips in the last page of record.db, in its count of further pages
 # (WAY=cycle: a branch names itself as a child). The next use of that page fills the machine's memory, deaf to SIGTERM, with no word of damage (O10). Right: the node exits 5 and says that
 # it is damaged. CONTROL=1 flips a bit in the page's own number instead. Needs python3 and jq.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d) && cd "$W" || exit 2; P=
-trap '[ -n "$P" ] && kill -9 $P 2>/dev/null; wait; "$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; rm -rf "$W"' EXIT
-bad(){ echo "setup failed: $1"; exit 2; }
+. "${BUGS:?}/prelude.sh"
 send(){ echo $RANDOM > f; BATON_HOME=$W/net/users/alice "$B" send f --to bob --again --timeout 60s >/dev/null 2>&1; }
-"$B" dev up --dir net --relays 4 --users alice,bob >/dev/null 2>&1 || bad "no network"
-old=$(jq -r '.nodes[] | select(.name == "record-0").pid' net/cluster.json); kill "$old" || bad "no record-0"
+up --relays 4 --users alice,bob
+old=$(jq -r '.nodes[] | select(.name == "record-0").pid' net/cluster.json); kill "$old" || fail "no record-0"
 while grep -qs '^VmRSS' /proc/$old/status; do sleep .1; done
 "$B" record run --dir net/record-0 > log 2>&1 & P=$!
 for i in $(seq 300); do grep -q 'caught up' log && break; sleep .1; done
-for i in $(seq 8); do send || bad "a send failed"; done
+for i in $(seq 8); do send || fail "a send failed"; done
 spoil(){ python3 - net/record-0/store/record.db "${WAY:-overflow}" ${CONTROL:+control} <<'PY'
 import os, struct, sys
 f = os.open(sys.argv[1], os.O_RDWR); d = os.pread(f, 1 << 26, 0); size = struct.unpack_from("<I", d, 24)[0]
@@ -31,7 +29,7 @@ elif cycle: os.pwrite(f, d[at:at + 8], at + 24)
 else: os.pwrite(f, bytes([d[at + 15] ^ 0x40]), at + 15)
 PY
 }
-for i in $(seq 30); do kill -STOP $P; spoil; rc=$?; kill -CONT $P; [ $rc = 0 ] && break; send; done; [ $rc = 0 ] || bad "no such page"
+for i in $(seq 30); do kill -STOP $P; spoil; rc=$?; kill -CONT $P; [ $rc = 0 ] && break; send; done; [ $rc = 0 ] || fail "no such page"
 (for i in $(seq 40); do [ -e over ] || send; done) & mb=0; asked=
 for tick in $(seq 600); do # one SIGTERM comes after 20 s or at 600 MB, and the end at 1,500 MB
   kb=$(awk '/^VmRSS/ {print $2}' /proc/$P/status 2>/dev/null); [ -n "$kb" ] || break; mb=$((kb / 1024))
@@ -40,5 +38,5 @@ done
 { kill -9 $P; wait $P; } 2>/dev/null; rc=$?; P=; touch over
 if [ $rc = 137 ]; then echo "deaf to SIGTERM, killed at $mb MB; lines that speak of damage: $(grep -c damaged log)"; exit 1; fi
 echo "exit $rc: $(grep -m1 '^fatal\|^panic\|damaged' log)"
-[ $rc = 0 ] && bad "the page was not used again"
+[ $rc = 0 ] && fail "the page was not used again"
 [ $rc = 5 ] && grep -q damaged log

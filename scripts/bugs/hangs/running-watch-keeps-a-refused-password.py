@@ -2,42 +2,11 @@
 # Promise ML5 (docs/scripting.md, Mail): "the mail is sent once you have fixed the cause", and "A changed password is tried at once".
 # The server refuses a running watch's password. The user puts the right one into the password file, and another event comes.
 # Right: that event is mailed, as it is if the watch is restarted (CONTROL=1), which the manual does not ask for.
-import atexit, base64, json, os, shutil, socket, ssl, subprocess, sys, tempfile, threading, time, traceback
-B, D, CONTROL = os.environ["BATON"], tempfile.mkdtemp(), os.environ.get("CONTROL")
-os.chdir(D)
-ENV, started = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}, []
-def env(home): return {**ENV, "BATON_HOME": f"{D}/n/users/{home}"}
-def run(home, *args): return subprocess.run([B, *args], env=env(home), input="", capture_output=True, text=True)
-def start(home, *args):
-    started.append(subprocess.Popen([B, *args], env=env(home), stdin=subprocess.DEVNULL, stdout=open("log", "a"), stderr=subprocess.STDOUT))
-    return started[-1]
-def tidy():
-    for process in started: process.kill()
-    run("alice", "dev", "down", "--dir", "n"); shutil.rmtree(D, ignore_errors=True)
-def end(code, text): print(text); sys.exit(code)
-atexit.register(tidy)
-sys.excepthook = lambda *e: (traceback.print_exception(*e), tidy(), os._exit(2))
-def must(*args):
-    done = run(*args)
-    return done.stdout if done.returncode == 0 else end(2, "setup failed: " + done.stderr)
-def within(seconds, test):
-    limit = time.time() + seconds
-    while not test() and time.time() < limit: time.sleep(0.1)
-    return test()
+from prelude import *
 def send(name, *flags):
     open(name, "w").write(name)
     return json.loads(must("alice", "send", name, "--to", "bob", "--json", *flags).splitlines()[-1])["delivery"]
-def serve(session):
-    server = socket.create_server(("127.0.0.1", 0))
-    def one(conn):
-        with conn:
-            try: session(conn)
-            except OSError: pass
-    def loop():
-        while True: threading.Thread(target=one, args=[server.accept()[0]], daemon=True).start()
-    threading.Thread(target=loop, daemon=True).start()
-    return server.getsockname()[1]
-must("alice", "dev", "up", "--dir", "n", "--relays", "4")
+up("--relays", "4")
 
 mails, logins = [], []
 def session(conn):

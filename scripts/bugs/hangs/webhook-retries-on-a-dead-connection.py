@@ -2,45 +2,15 @@
 # Promises U14 and U18 (docs/scripting.md, A webhook): a post that gets no answer in 30 s is retried, and the hook gets each event.
 # An https server speaks HTTP/2. The worker that has baton's connection hangs; the server answers every new connection at once.
 # Right: the retry after 30 s arrives, as it does if the server speaks HTTP/1.1 (CONTROL=1). WAIT=seconds; needs openssl.
-import atexit, base64, json, os, shutil, socket, ssl, subprocess, sys, tempfile, threading, time, traceback
-B, D, CONTROL = os.environ["BATON"], tempfile.mkdtemp(), os.environ.get("CONTROL")
-os.chdir(D)
-ENV, started = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}, []
-def env(home): return {**ENV, "BATON_HOME": f"{D}/n/users/{home}"}
-def run(home, *args): return subprocess.run([B, *args], env=env(home), input="", capture_output=True, text=True)
-def start(home, *args):
-    started.append(subprocess.Popen([B, *args], env=env(home), stdin=subprocess.DEVNULL, stdout=open("log", "a"), stderr=subprocess.STDOUT))
-    return started[-1]
-def tidy():
-    for process in started: process.kill()
-    run("alice", "dev", "down", "--dir", "n"); shutil.rmtree(D, ignore_errors=True)
-def end(code, text): print(text); sys.exit(code)
-atexit.register(tidy)
-sys.excepthook = lambda *e: (traceback.print_exception(*e), tidy(), os._exit(2))
-def must(*args):
-    done = run(*args)
-    return done.stdout if done.returncode == 0 else end(2, "setup failed: " + done.stderr)
-def within(seconds, test):
-    limit = time.time() + seconds
-    while not test() and time.time() < limit: time.sleep(0.1)
-    return test()
+import ssl
+from prelude import *
 def send(name, *flags):
     open(name, "w").write(name)
     return json.loads(must("alice", "send", name, "--to", "bob", "--json", *flags).splitlines()[-1])["delivery"]
-def serve(session):
-    server = socket.create_server(("127.0.0.1", 0))
-    def one(conn):
-        with conn:
-            try: session(conn)
-            except OSError: pass
-    def loop():
-        while True: threading.Thread(target=one, args=[server.accept()[0]], daemon=True).start()
-    threading.Thread(target=loop, daemon=True).start()
-    return server.getsockname()[1]
-must("alice", "dev", "up", "--dir", "n", "--relays", "4")
+up("--relays", "4")
 
 subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=mock -addext subjectAltName=IP:127.0.0.1".split(), check=True, capture_output=True)
-ENV["SSL_CERT_FILE"] = D + "/cert.pem"
+ENV["SSL_CERT_FILE"] = work + "/cert.pem"
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
 tls.load_cert_chain("cert.pem", "key.pem"); tls.set_alpn_protocols(["http/1.1" if CONTROL else "h2"])
 posts, connections = [], []

@@ -2,13 +2,12 @@
 # Two relays of five give no piece to anyone. For the first 7 s of some sends the other three can't call each other either (nft). Those waits are taken
 # for a jam, whose patience then lets the withholders stop a send of 4 MB for 30 to 70 s at a time (U5; fault runs, seed 51015).
 # Right: none goes 25 s without progress. CONTROL=1 has no withholders. Needs root, nft, setpriv, jq and $BATONLAB.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
+. "${BUGS:?}/prelude.sh"
 [ -z "$(ip -o link | grep -v ' lo:')" ] || exit 2 # it needs a network of its own
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
 node() { jq -r ".nodes[]|select(.name==\"relay-$1\").$2" $N/cluster.json; }
 setpriv --regid 4242 --clear-groups $B dev up --dir $N --relays 5 >/dev/null || exit 2 # the group marks the nodes' calls
 [ -n "$CONTROL" ] || for n in 3 4; do
-	p=$(node $n pid); kill -9 $p; while [ -e /proc/$p/exe ]; do sleep .1; done; sleep .5
+	p=$(node $n pid); kill -9 $p; await "ended $p"
 	${BATONLAB:?} lie node deny --dir $N/relay-$n >liar$n 2>&1 &
 done; sleep 4
 ports=$(for n in 0 1 2; do node $n addr | cut -d: -f2; done | paste -sd,)

@@ -1,14 +1,8 @@
 #!/bin/bash
 # No faults. North has a link with a passphrase and a time limit. Alice revokes North in version 1, adds it to version 2, and follows the hint of `add`.
 # Right: the link that she gets still needs a passphrase, or she is told of the flags. CONTROL=1 leaves the time limit out, so that `add` succeeds at once.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 limit=(--link-expires 1d); control && limit=()
 rnd 100000 film/a; V1=$(send film --to bob --to-link North --link-passphrase "${limit[@]}") || fail version 1
 rnd 100000 film/a; V2=$(send film --replaces $V1) || fail version 2

@@ -2,11 +2,8 @@
 # Promise (Go, Link): a link's "secrets are left out when it is printed or logged".
 # A Go program sends to a link with a passphrase. It logs Handoff.Links with slog's JSON handler, and prints one link with %#v.
 # Right: neither line has the link or its passphrase, as with the text handler and %+v (CONTROL=1). Needs go, and BATON_SRC.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 4 --users alice,bob,carol
 cat >main.go <<'G'
 package main
 
@@ -37,8 +34,8 @@ func main() {
 	fmt.Printf(verb, sent.Links[0])
 }
 G
-echo "{\"Replace\":{\"${BATON_SRC:?}/cmd/logger/main.go\":\"$D/main.go\"}}" >overlay.json
-go -C $BATON_SRC build -trimpath -overlay $D/overlay.json -o $D/logger ./cmd/logger || exit 2
+echo "{\"Replace\":{\"${BATON_SRC:?}/cmd/logger/main.go\":\"$W/main.go\"}}" >overlay.json
+go -C $BATON_SRC build -trimpath -overlay $W/overlay.json -o $W/logger ./cmd/logger || exit 2
 echo 1 >reel; BATON_HOME=$N/users/alice ./logger >log && [ $(grep -c North log) = 2 ] || exit 2
 count=$(grep 'baton-link-' log | grep -ci 'passphrase"\?:')
 grep -q 'baton-link-' log || { echo "the log has no secret"; exit 0; }

@@ -2,14 +2,9 @@
 # A correction is never more open than the version that it replaces, unless a flag says so.
 # Version 1 leaves out office/fees/*. January's sheet gives way to February's, and Alice renames office to admin.
 # Right: the send asks for the patterns, or Bob gets no fees. CONTROL=1 keeps January's sheet too.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
 rnd 1000 show/cut.mov; rnd 100 show/office/fees/january/pay.pdf
 V1=$(send show --to bob --exclude 'office/fees/*') || fail version 1
 rnd 100 show/office/fees/february/pay.pdf; control || rm -r show/office/fees/january

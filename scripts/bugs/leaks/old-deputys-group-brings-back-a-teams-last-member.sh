@@ -2,14 +2,8 @@
 # Adding a group leaves out a member who was revoked alone. Commit 9f0f77b does that too.
 # Alice revokes Bob, the only member of the team Sound. Her deputy still runs 9f0f77b, and fills the team from a group that has Bob and Dave.
 # Right: Bob stays out. CONTROL=1 has Alice revoke him with 9f0f77b as well.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol,dave,erin >/dev/null 2>&1 || fail network
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --format 2 --relays 4 --users alice,bob,carol,dave,erin
 old(){ BATON_HOME=$W/net/users/$1 "${BATON_9F0F77B:?}" "${@:2}" --timeout 60s; }
 as alice deputy add erin >/dev/null && old erin group add crew bob dave || fail deputy
 rnd 1000 film/a; V=$(send film --to carol --to-any Sound=bob) || fail send

@@ -1,12 +1,9 @@
 #!/bin/bash
-# Promise (R8, versions.md): a revoke that exits 0 is in effect, and bars that person from later versions.
-# Dora's overruled add of Carol arrives late. Alice revokes Carol with 9f0f77b.
-# Right: the revoke fails, or version 2 for Carol is refused. CONTROL=1: with this program. Needs jq and python3.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
+# Limit: the `revoke` of 9f0f77b stores nothing about a person whose late `add` the `deputy remove` of f6dab36 has overruled. Alice has done so for Carol.
+# Right: once she repeats the revoke with this program, version 2 for Carol is refused. Needs jq and python3.
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
 must() { as "$@" --json 2>err || { cat err >&2; echo "setup failed: $*" >&2; exit 2; }; }
-$B dev up --dir $N --relays 3 --users alice,bob,carol,dora >/dev/null || exit 2
+up --format 2 --relays 3 --users alice,bob,carol,dora
 # line.py TURN is a slow proxy, which holds what the caller says from that turn to speak on, until the file "go" is there.
 cat >line.py <<'P'
 import os, socket, sys, threading, time
@@ -35,16 +32,16 @@ must alice deputy add dora >/dev/null
 turns=$(seq 3 12) # one delivery for each moment at which the line may stall
 for t in $turns; do
   python3 line.py $t >port$t 2>/dev/null &
-  echo one >film$t; id[t]=$(must alice send film$t --to bob | jq -er .delivery) || exit 2
+  echo one >film$t; id[t]=$(must alice send film$t --to bob | jq -r '.delivery // empty' | grep .) || exit 2
 done; sleep 1
 for t in $turns; do
-  HTTPS_PROXY=http://127.0.0.1:$(cat port$t) NO_PROXY= no_proxy= BATON_HOME=$N/users/dora $B add ${id[t]} --to carol --timeout 25s >/dev/null 2>&1 & adds+=" $!"
+  HTTPS_PROXY=http://127.0.0.1:$(cat port$t) BATON_HOME=$N/users/dora $B add ${id[t]} --to carol --timeout 25s >/dev/null 2>&1 & adds+=" $!"
 done; sleep 6
-as alice deputy remove dora 2>said && grep -q overruled said || { cat said; exit 2; }
+B=${BATON_F6DAB36:?} as alice deputy remove dora 2>said && grep -q overruled said || { cat said; exit 2; }
 touch go; wait $adds
 for t in $turns; do
   grep -q "${id[t]:0:12}.*overruled" said && as alice log ${id[t]} | grep -qE 'added +dora' || continue
-  old=${BATON_9F0F77B:?}; [ -z "$CONTROL" ] || old=$B; B=$old must alice revoke ${id[t]} --to carol >/dev/null
+  for program in ${BATON_9F0F77B:?} $B; do B=$program must alice revoke ${id[t]} --to carol >/dev/null; done
   echo second >film$t
   as alice send film$t --replaces ${id[t]} --to bob,carol --json >sent 2>err || { grep revoked err && exit 0; exit 2; }
   must carol receive $(jq -r '.delivery // empty' sent | tail -1) --out got >/dev/null

@@ -1,12 +1,11 @@
 #!/bin/bash
 # Promise: --expires ends the recipients' access, and a pause costs only time. A correction is paused just after its handoff, as by closing the laptop,
 # and expires meanwhile. Right: that run makes no second delivery, as when it has not expired (CONTROL=1). With EDIT=1, `expire` ends it early. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $sending; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
+. "${BUGS:?}/prelude.sh"
 export BATON_HOME=$N/users/alice
-$B dev up --dir $N --relays 4 --users alice,bob,carol --time-scale 10 >/dev/null || exit 2
+up --relays 4 --users alice,bob,carol --time-scale 10
 mkdir reel; echo 1 >reel/film; mkfifo said
-v1=$($B send reel --to bob --json 2>/dev/null | jq -er 'select(.safe).delivery') || exit 2
+v1=$($B send reel --to bob --json 2>/dev/null | jq -r 'select(.safe).delivery' | grep .) || exit 2
 head -c 1000000 /dev/urandom >reel/scene
 term=15s; [ "$CONTROL$EDIT" ] && term=1h
 $B send reel --replaces $v1 --expires $term --limit 300kB --timeout 120s --json >result 2>said & sending=$!

@@ -2,11 +2,9 @@
 # Promise: a revocation that exits 0 holds for every correction whose send had not ended; a repeated `revoke` counts.
 # Bob is revoked in version 1, and added to version 2. While version 3 compares its files, Alice revokes him in version 1 again.
 # A pause stands in for a long comparison. Right: Bob does not get version 3, as when the revocation comes just before that send (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
 send() { as alice send "$@" --json 2>said | tee out | jq -r 'select(.safe).delivery'; grep '^baton:' said >&2; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol,dave,dora >/dev/null || exit 2
+up --relays 4 --users alice,bob,carol,dave,dora
 mkdir reel; head -c 1000000 /dev/urandom >reel/film
 v1=$(send reel --to bob,carol); [ -n "$v1" ] || exit 2
 as alice revoke $v1 --to bob >/dev/null || exit 2

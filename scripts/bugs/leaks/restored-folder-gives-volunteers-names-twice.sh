@@ -2,11 +2,8 @@
 # Promise (docs/operators.md): "A later invite for the same group goes on with its numbers", in a restored folder too, which exits with 75 if it can't reach the record.
 # The operator backs up, invites one of the club, and restores. Nobody has joined yet, and the record nodes are up. With CASE=copy the backup is a plain copy,
 # the first volunteer has joined, and the record nodes are paused. Right: no two volunteers are club#1, or the operator is told. CONTROL=1 uses the first folder. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-send() { as $1 send "${@:2}" --json 2>said | jq -r 'select(.safe).delivery' | grep .; }
-$B dev up --dir $N --relays 3 --users alice,bob,carol,dave,erin >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 3 --users alice,bob,carol,dave,erin
 join() { $B relay init $1.invite --dir relay-$1 --capacity 1GB --uplink 1Gbit --addr 127.0.0.1:900$1 >/dev/null 2>&1 || exit 2; $B relay run --dir relay-$1 >/dev/null 2>&1 & sleep 4; }
 if [ "$CASE" = copy ]; then mkdir back; tar c -C $N --exclude='record-*' --exclude='relay-*' --exclude=users . | tar x -C back
 else $B network backup --dir $N --out b.tgz && $B network restore --dir back --from b.tgz || exit 2; fi

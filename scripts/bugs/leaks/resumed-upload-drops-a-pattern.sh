@@ -2,14 +2,8 @@
 # docs/versions.md: a correction leaves out what the earlier version left out.
 # A send with two patterns is killed. While private is elsewhere, Alice resumes it with only the other pattern. She moves private back, and corrects.
 # Right: the correction stops, or leaves the fees out. CONTROL=1 lets the first send finish before the same rerun.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 3000000 film/reel; rnd 100 film/private/fees; rnd 10 film/a.tmp
 BATON_HOME=$W/net/users/alice "$B" send film --to bob --exclude private --exclude '*.tmp' --limit 2MB >first.log 2>&1 & pid=$!
 for _ in $(seq 100); do grep -q '^delivery' first.log && break; sleep .1; done

@@ -2,14 +2,8 @@
 # docs/versions.md: a correction "asks if something that was left out has been renamed".
 # Version 1 excludes fees.csv. Alice edits it with a program that saves by a rename, as most do, and later renames it.
 # Right: the correction stops, or leaves the fees out. CONTROL=1 does not edit it.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 100 film/reel; echo "SECRET 100" >film/fees.csv
 V1=$(send film --to bob --exclude fees.csv) || fail version 1
 control || sed -i s/100/200/ film/fees.csv

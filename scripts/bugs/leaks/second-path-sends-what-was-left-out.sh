@@ -2,11 +2,9 @@
 # No faults. Promise: a correction is never more open than the version that it replaces, and inherits the patterns of --exclude.
 # Version 1 is `reel --exclude reel/private`. The correction adds a second path, and so needs --name. No file has moved.
 # Right: reel/private stays out, as when the same pattern is typed again (CONTROL=1); or the send is refused. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 send() { as alice send "$@" --json 2>said | tee out | jq -r 'select(.safe).delivery'; grep '^baton:' said >&2; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol,dave,dora >/dev/null || exit 2
+up --relays 4 --users alice,bob,carol,dave,dora
 mkdir reel; head -c 1000000 /dev/urandom >reel/film
 mkdir reel/private; echo salaries >reel/private/pay; echo notes >notes.txt
 v1=$(send reel --to bob --exclude reel/private); [ -n "$v1" ] || exit 2

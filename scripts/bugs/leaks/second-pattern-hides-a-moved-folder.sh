@@ -2,14 +2,9 @@
 # docs/versions.md: a send asks for the patterns if a new path has the name of something that a pattern with a slash has left out.
 # Version 1 leaves out office/fees and '*/*.bak'. Alice moves fees, which has a .bak file in it, up to the top.
 # Right: the send asks for the patterns, or Bob gets no fees. CONTROL=1 has no .bak file in fees.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
 rnd 1000 show/edit/cut.mov; rnd 100 show/edit/cut.bak; rnd 100 show/office/fees/pay.pdf; control || rnd 100 show/office/fees/pay.bak
 V1=$(send show --to bob --exclude office/fees --exclude '*/*.bak') || fail version 1
 mv show/office/fees show/fees

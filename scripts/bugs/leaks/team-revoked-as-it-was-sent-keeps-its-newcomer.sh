@@ -2,14 +2,9 @@
 # docs/versions.md: a team is revoked by its name, and `revoke` holds in every version whose send has not ended. `revoke --help`: "--to-any NAME=WHO  a team".
 # Version 1 is sent with --to-any Sound=bob,dave. An interrupted correction has Erin in that team too. Alice revokes the team with the very flag
 # with which she sent it. Right: Erin does not get the correction, or `revoke` refuses or warns of the team. CONTROL=1 types --to Sound.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol,dave,erin >/dev/null 2>&1 || fail network
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+send(){ as alice send "$@" --json | jq -r 'select(.safe).delivery' | grep .; }
+up --relays 4 --users alice,bob,carol,dave,erin
 rnd 1000 film/a; V1=$(send film --to carol --to-any Sound=bob,dave) || fail version 1
 to=(--replaces $V1 --to carol --to-any Sound=bob,dave,erin)
 rnd 3000000 film/a; BATON_HOME=$W/net/users/alice "$B" send film "${to[@]}" --limit 50kB 2>log & pid=$!

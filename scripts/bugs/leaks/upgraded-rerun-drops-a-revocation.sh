@@ -2,10 +2,8 @@
 # Promise: a revocation that exits 0 holds for every correction whose send had not ended.
 # With the last release, Alice revokes Bob in version 1 before the correction's handoff, and that send is killed just after its handoff.
 # She upgrades and runs the send again. Right: Bob gets nothing, as when the last release runs it again (CONTROL=1). Needs jq and python3.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $proxy $send; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
+up --format 2 --relays 4 --users alice,bob,carol
 python3 - $(jq -r '.nodes[] | select(.role == "record").addr' $N/cluster.json) <<'PY' & proxy=$!
 import asyncio, os, sys  # a proxy that delays the record nodes' answers by 0.3 s, and holds them from the upload's end until "stall" is removed
 passed = 0
@@ -36,7 +34,7 @@ mkdir reel; head -c 3000000 /dev/urandom >reel/film
 v1=$(as alice send reel --to bob,carol --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$v1" ] || exit 2
 for _ in $(seq 50); do [ -s port ] && break; sleep 0.1; done
 head -c 3000000 /dev/urandom >reel/secret
-NO_PROXY= no_proxy= HTTPS_PROXY=http://127.0.0.1:$(<port) BATON_HOME=$N/users/alice $B send reel --replaces $v1 --limit 600kB --json --timeout 60s >sent 2>&1 & send=$!
+HTTPS_PROXY=http://127.0.0.1:$(<port) BATON_HOME=$N/users/alice $B send reel --replaces $v1 --limit 600kB --json --timeout 60s >sent 2>&1 & send=$!
 until [ -e stall ]; do ((SECONDS < 60)) || exit 2; sleep 0.05; done; sleep 2
 handed_off() { v2=$(as carol inbox --json 2>/dev/null | jq -r 'select(.replaces and .handed_off).delivery'); [ -n "$v2" ]; }
 as alice revoke $v1 --to bob >/dev/null || exit 2

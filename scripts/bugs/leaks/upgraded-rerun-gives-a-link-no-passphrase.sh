@@ -2,12 +2,11 @@
 # Promise: a correction inherits its links' protections. Version 1 has a link with a passphrase. The last release begins a correction that names
 # that house, and is killed before it shows any link. Alice upgrades and runs it again.
 # Right: the link needs a passphrase, or the send warns or refuses; as when this release begins it (CONTROL=1). Needs jq.
-NEW=${BATON:?}; B=${BATON_9F0F77B:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $NEW dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
-$NEW dev up --dir $N --relays 4 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+NEW=${BATON:?}; B=${BATON_9F0F77B:?}
+$NEW dev up --dir $N --format 2 --relays 4 >/dev/null || exit 2
 mkdir reel; head -c 100000 /dev/urandom >reel/film
-v1=$(as alice send reel --to-link North --link-passphrase --link-expires 2d --json 2>/dev/null | jq -er 'select(.safe).delivery') || exit 2
+v1=$(as alice send reel --to-link North --link-passphrase --link-expires 2d --json 2>/dev/null | jq -r 'select(.safe).delivery' | grep .) || exit 2
 head -c 3000000 /dev/urandom >reel/scene
 [ "$CONTROL" ] && B=$NEW
 BATON_HOME=$N/users/alice $B send reel --replaces $v1 --to-link North --limit 50kB >/dev/null 2>&1 & sending=$!

@@ -2,11 +2,9 @@
 # A deputy's key is stolen, and adds Eve to Alice's delivery. The operator withdraws the deputy, which is all that "If your key is lost or stolen" asks for.
 # Promises: a former deputy's recipients are not inherited unless the sender names them; a withdrawn deputy can do nothing.
 # Right: `send --replaces` refuses or warns of Eve, as after `deputy remove` (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout ${T:-30s}; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 send() { as $1 send "${@:2}" --json 2>said | jq -r 'select(.safe).delivery' | grep .; }
-$B dev up --dir $N --relays 4 --users alice,bob,dora,eve >/dev/null || exit 2
+up --relays 4 --users alice,bob,dora,eve
 head -c 300000 /dev/urandom >film; as alice deputy add dora >/dev/null && d=$(send alice film --to bob) && as dora add $d --to eve >/dev/null || exit 2
 $B network withdraw --dir $N dora >/dev/null || exit 2
 [ -z "$CONTROL" ] || as alice deputy remove dora >/dev/null || exit 2

@@ -2,14 +2,8 @@
 # No faults. docs/versions.md: `add` refuses a revoked house whose link has a running time limit. "Revoke that link first, and `add` makes a new one."
 # A package has --keep 0. Bob has signed for version 2, and only North waits. Alice revokes North in version 1, wants it back, and follows the hint of `add`.
 # Right: North gets version 2, as with a link that has no time limit (CONTROL=1).
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --time-scale 60 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --time-scale 60 --users alice,bob,carol
 limit=(--link-expires 1d); control && limit=()
 rnd 100000 film/a; V1=$(send film --to bob --to-link North --keep 0 "${limit[@]}") || fail version 1
 rnd 100000 film/a; V2=$(send film --replaces $V1) && as bob receive $V2 --out out >/dev/null 2>&1 || fail version 2

@@ -2,8 +2,8 @@
 # No faults. Commit da7122e runs `send * --name Reel`, where the shell's * also gives Thumbs.db, and Bob is revoked after the handoff. After the upgrade
 # the file manager has added to Thumbs.db, which this release never sends. The same command exits 0 with a second delivery of the very same film and
 # notes, calls it "another package", and Bob receives it (S8, S10). Right: Bob stays out, as with Thumbs.db unchanged (CONTROL=1). Needs jq.
-NEW=${BATON:?}; OLD=${BATON_DA7122E:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $NEW dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
+. "${BUGS:?}/prelude.sh"
+NEW=${BATON:?}; OLD=${BATON_DA7122E:?}
 as() { BATON_HOME=$N/users/$2 $1 "${@:3}" --timeout 60s; }
 $OLD dev up --dir $N --relays 3 --users alice,bob,carol >/dev/null || exit 2
 mkdir one; head -c 1000000 /dev/urandom >one/film; echo a >one/notes; echo b >one/Thumbs.db

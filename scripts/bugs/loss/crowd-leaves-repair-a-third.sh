@@ -1,14 +1,10 @@
 #!/bin/bash
-# Promise (docs/custody.md): "At a holder with a full uplink, repair gets up to four fifths, however many recipients download."
+# Promise (docs/design/custody.md): "At a holder with a full uplink, repair gets up to four fifths, however many recipients download."
 # The simulator's runs without loss rest on that. Two holders are behind lines of their declared 20 Mbit/s. The third dies, and
 # twelve fast, empty relays copy from the two while ten recipients download. Right: repair gets over two thirds of those lines,
 # as it does with no recipients (CONTROL=1), and recipients get over an eighth. Needs root, tc, curl and jq.
-B=${BATON:?}; D=$(mktemp -d) || exit 2; cd "$D" || exit 2
+. "${BUGS:?}/prelude.sh"
 MBIT=${MBIT:-20} QUEUE=${QUEUE:-100ms} CROWD=${CROWD:-10} MB=${MB:-140} SPAN=${SPAN:-20}
-unset HTTPS_PROXY https_proxy HTTP_PROXY http_proxy ALL_PROXY all_proxy
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); wait; cd /; rm -rf "$D"' EXIT
-fail() { echo "set-up failed: $*"; exit 2; }
-await() { for _ in $(seq 300); do eval "$1" && return; sleep .2; done; fail "never: $1"; }
 [ "$(ip -o link | grep -c 'state UP')" = 0 ] || fail "needs a network namespace of its own"
 mount -t tmpfs none /run && mkdir /run/netns || fail mount
 echo 1 >/proc/sys/net/ipv4/ip_forward; ip addr add 10.9.0.1/32 dev lo; touch /run/netns/top; mount --bind /proc/self/ns/net /run/netns/top
@@ -21,7 +17,7 @@ relay() { # MACHINE NAME ADDRESS UPLINK FLAGS...
   $B relay init "$($B network invite --dir net --relay $2 2>/dev/null)" --dir $2 --capacity 5GB --addr $3 --uplink $4 >init 2>&1 || fail "$(cat init)"
   nsenter --net=/run/netns/$1 $B relay run --dir $2 "${@:5}" >$2.log 2>&1 &
 }
-join() { BATON_HOME=$D/$1 $B join "$($B network invite --dir net --user $1 2>/dev/null)" --json --timeout 40s 2>/dev/null | jq -r .id; }
+join() { BATON_HOME=$W/$1 $B join "$($B network invite --dir net --user $1 2>/dev/null)" --json --timeout 40s 2>/dev/null | jq -r .id; }
 listed() { await "$B network status --dir net 2>&1 | grep -q '^Relays  *$1 up'"; }
 served() { for i in 1 2; do curl -s 10.9.$i.4:9000/metrics; done | awk '/^baton_relay_served_bytes_total/ { if (/receiving|handoff/) u += $2; else r += $2; if (/wave/) w += $2 } END { printf "%d %d %d\n", r, u, w }'; }
 for i in 1 2 3 4 5; do $B record init --dir rec$i --addr 10.9.0.1:744$i >$i.card 2>/dev/null || fail "record init"; done
@@ -35,16 +31,16 @@ done
 relay top holder3 10.9.0.1:7500 1Gbit; third=$!; listed 3
 join alice >/dev/null; to=; for i in $(seq $CROWD); do to+=" --to $(join u$i)"; done
 head -c ${MB}000000 /dev/urandom >film
-id=$(BATON_HOME=$D/alice $B send film $to --timeout 40s --json 2>send.log | jq -r 'select(.safe).delivery'); [ -n "$id" ] || fail "$(cat send.log)"; rm film
+id=$(BATON_HOME=$W/alice $B send film $to --timeout 40s --json 2>send.log | jq -r 'select(.safe).delivery'); [ -n "$id" ] || fail "$(cat send.log)"; rm film
 for i in 1 2; do on router$i tc qdisc add dev eth0 root tbf rate ${MBIT}mbit burst 16k latency $QUEUE || fail tc; done
 kill -9 $third; wait $third 2>/dev/null; listed 2
 for i in $(seq 10 21); do relay top empty$i 10.9.0.1:75$i 1Gbit; done; listed 14
 await '(($(served | cut -d" " -f1) > 1000000))'
-[ -n "$CONTROL" ] || for i in $(seq $CROWD); do BATON_HOME=$D/u$i $B receive $id --out out$i >u$i.log 2>&1 & done
+[ -n "$CONTROL" ] || for i in $(seq $CROWD); do BATON_HOME=$W/u$i $B receive $id --out out$i >u$i.log 2>&1 & done
 sleep 6; read -r r0 u0 w0 < <(served); t0=$(date +%s%3N)
 for _ in $(seq $((SPAN / 4))); do sleep 4; echo "served to repair, to users, in a wave: $(served);$(on router1 tc -s qdisc show dev eth0 | grep -o ' backlog [^ ]*')"; done
 read -r r u w < <(served); lines=$((2 * MBIT * 125 * ($(date +%s%3N) - t0)))
-busy=0; for i in $(seq 10 21); do $B relay status --dir empty$i --json | jq -e '(.repairing // .mending) > 0' >/dev/null && busy=$((busy + 1)); done
+busy=0; for i in $(seq 10 21); do $B relay status --dir empty$i --json | jq '(.repairing // .mending) > 0' | grep -qx true && busy=$((busy + 1)); done
 repair=$((100 * (r - r0) / lines)); echo "repair got $repair% of the holders' lines, and recipients $((100 * (u - u0) / lines))%; $busy relays are still copying"
 ((busy >= 5 && 4 * (w - w0) < r - r0)) || fail "too little routine repair was waiting"
 ((repair > 66)) && { [ -n "$CONTROL" ] || ((8 * (u - u0) > lines)); }

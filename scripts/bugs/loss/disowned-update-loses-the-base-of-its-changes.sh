@@ -2,17 +2,9 @@
 # docs/versions.md: after a kill, if you have removed a file that was already updated, the update is taken back.
 # Version 2 carries only changes: it patches one reel and adds one. The update is killed between them. Bob deletes the patched reel, and runs it again.
 # Right: the folder is version 2. CONTROL=1 has the second reel in version 1 too.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 # killed FOLDER ARGS... runs Bob's receive, and kills it at its first move in that folder.
-killed(){ BATON_HOME=$W/net/users/bob strace -f -o trace -P "$PWD/$1" -e trace=renameat,renameat2 -e inject=renameat,renameat2:signal=KILL \
-  "$B" receive "${@:2}" --timeout 60s >killed.log 2>&1; [ $? = 137 ] || fail "no kill: $(tail -3 killed.log)"; }
 rnd 12000000 film/a/reel1; rnd 3000 film/a/sound; rnd 3000 film/z/credits; control && rnd 3000 film/z/reel2
 V1=$(send film --to bob) && as bob receive $V1 --out out >/dev/null 2>&1 || fail version 1
 cp -a film v1; echo more >>film/a/reel1; rnd 3100 film/z/reel2; V2=$(send film --replaces $V1 --changes-only) || fail version 2

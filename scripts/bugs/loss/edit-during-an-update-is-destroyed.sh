@@ -3,14 +3,8 @@
 # Version 2 changes a small edit list and a reel. Bob saves his own work into the list while the update is still reading the old reel.
 # strace slows the reads of that reel, which stands for the hours that a real one takes.
 # Right: his work survives. CONTROL=1 saves it before the update begins.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
-fail(){ echo "setup failed: $*"; exit 2; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
-send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
-control(){ [ "${CONTROL:-}" = 1 ]; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 4 --users alice,bob,carol
 rnd 2000 film/cut.edl; rnd 3000000 film/reel.mov
 V1=$(send film --to bob) && as bob receive $V1 --out out >/dev/null 2>&1 || fail version 1
 rnd 2100 film/cut.edl; rnd 3100000 film/reel.mov; V2=$(send film --replaces $V1) || fail version 2

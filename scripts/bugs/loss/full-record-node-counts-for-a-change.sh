@@ -2,15 +2,15 @@
 # One record node's disk is full, which five bear. Then a change is approved: first by that node and two others, and then, in a new network, by all, with a slip in another
 # node's address. The full node is counted, and the network is left without a working quorum (O11). Right: sends go on, and each change takes effect once the disk
 # has room. CONTROL=1 leaves the disk alone. Needs jq.
-B=${BATON:?}
+. "${BUGS:?}/prelude.sh"
 node() { jq -r ".nodes[]|select(.name==\"$1\").$2" n/cluster.json; }
-status() { for _ in $(seq 120); do $B network status --dir n --json 2>/dev/null | jq -e "$1" >/dev/null && return; sleep .5; done; false; }
+status() { for _ in $(seq 120); do $B network status --dir n --json 2>/dev/null | jq "$1" | grep -qx true && return; sleep .5; done; false; }
 approve() { $B record approve --dir $1 n/next.json >/dev/null 2>&1 || exit 2; }
 play() (
 	D=$(mktemp -d); cd $D || exit 2
-	trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir n >/dev/null; cd /; umount -l $D/disk; rm -rf $D' EXIT
+	trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir n >/dev/null' EXIT
 	$B dev up --dir n --relays 3 >/dev/null || exit 2
-	p=$(node record-0 pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done
+	p=$(node record-0 pid); kill $p; await "ended $p"
 	mkdir disk && mount -t tmpfs -o size=40m disk disk && cp -a n/record-0 disk/ || exit 2
 	$B record run --dir disk/record-0 >node.log 2>&1 &
 	status '.records_up == 5' || exit 2

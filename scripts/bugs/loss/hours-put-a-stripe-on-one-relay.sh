@@ -1,13 +1,12 @@
 #!/bin/bash
-# Promise (`status`, docs/custody.md): with --copies 1 parity makes up for a relay that leaves, since a relay holds few lots of a stripe.
+# Promise (`status`, docs/design/custody.md): with --copies 1 parity makes up for a relay that leaves, since a relay holds few lots of a stripe.
 # Twenty relays are at work. Seventeen of them rest for six hours a day. After the handoff, the relay with the most lots dies.
 # Right: the delivery is received, as when no relay has hours (CONTROL=1), and as with the last release (OLD=1). Needs jq.
-B=${BATON:?}; [ -z "$OLD" ] || B=${BATON_9F0F77B:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2; export TZ=UTC
-trap 'exec 2>/dev/null; kill ${mine[@]}; $B dev down --dir $N >/dev/null; wait; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-$B dev up --dir $N --relays 20 --time-scale 10 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+[ -z "$OLD" ] || B=${BATON_9F0F77B:?}; export TZ=UTC
+up --relays 20 --time-scale 10
 pids=$(jq -r '.nodes[]|select(.role=="relay").pid' $N/cluster.json); kill $pids
-for p in $pids; do while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5
+for p in $pids; do await "ended $p"; done
 for i in $(seq 0 19); do
   hours=all; [ -z "$CONTROL" ] && ((i >= 3)) && hours=$(date -d '2 hours ago' +%H:00)-$(date -d '16 hours' +%H:00)
   $B relay run --dir $N/relay-$i --hours $hours >log$i 2>&1 & mine[i]=$!

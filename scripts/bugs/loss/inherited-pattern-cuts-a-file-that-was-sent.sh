@@ -2,11 +2,9 @@
 # No faults. Promise (docs/versions.md): a correction inherits the earlier patterns, or asks for them if the folder has another name now.
 # Version 1 is the folder "draft", without proxies/final/*.mov. Alice renames the folder "final", and sends it as a correction.
 # Right: it still has master.mov, as when the folder's new name is "locked" (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
 send() { as alice send "$@" --json 2>said | tee out | jq -r 'select(.safe).delivery'; grep '^baton:' said >&2; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol,dave,dora >/dev/null || exit 2
+up --relays 4 --users alice,bob,carol,dave,dora
 mkdir -p draft/proxies/final; head -c 1000000 /dev/urandom >draft/master.mov; echo small >draft/proxies/final/a.mov; echo 1 >draft/notes
 v1=$(send draft --to bob --exclude 'proxies/final/*.mov'); [ -n "$v1" ] || exit 2
 as bob show $v1 | grep -q master.mov || exit 2

@@ -2,16 +2,9 @@
 # A volunteer moves store/lots to a new drive. At the next boot the relay starts a few seconds before the drive is mounted. It never looks at the lots that then
 # appear: it shows no trouble, the delivery is `lost`, and `drain` says "safe to delete" with the only copy in the folder.
 # Right: it serves them or reports its disk, and the drain waits. CONTROL=1 mounts the drive first. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $R/store $D/drive*; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-ask() { as "$@" --json --timeout 60s 2>/dev/null | tail -1; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-relay() { for _ in $(seq ${2:-60}); do [ "$($B relay status --dir $R --json 2>/dev/null | jq "$1")" = true ] && return; sleep 1; done; false; }
+. "${BUGS:?}/prelude.sh"
 work() { start relay-0; relay .reachable || exit 2; sleep 1; }
-$B dev up --dir $N --relays 2 --time-scale 10 >/dev/null || exit 2; stop relay-0 relay-1; mkdir drive; mount -t tmpfs none drive || exit 2
+up --relays 2 --time-scale 10; stop relay-0 relay-1; mkdir drive; mount -t tmpfs none drive || exit 2
 work; head -c 1000000 /dev/urandom > f
 id=$(ask alice send f --to bob --copies 1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 stop relay-0; mv $R/store/lots/* drive || exit 2

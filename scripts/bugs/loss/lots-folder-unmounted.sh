@@ -2,12 +2,10 @@
 # A relay has the only copy on a drive that is mounted on `store/lots`. With that drive unmounted it starts as if it were empty, `status` says `lost`, and a
 # drain says "safe to delete its folder" (A8; "a missing disk is not an empty one"). Right: the drain does not end, and with the drive back the package
 # arrives. A relay whose drive is gone for good starts after `relay restore`. CONTROL=1 leaves the drive mounted. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $D/drive; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-stop() { kill $pid; while [ -e /proc/$pid/exe ]; do sleep .1; done; sleep .5; }
-start() { $B relay run --dir $R >>$R/node.log 2>&1 & pid=$!; sleep 3; }
-$B dev up --dir $N --relays 1 --time-scale 20 >/dev/null || exit 2; pid=$(jq -r '.nodes[]|select(.name=="relay-0").pid' $N/cluster.json); stop
+. "${BUGS:?}/prelude.sh"
+stop() { kill $pid; await "ended $pid"; }
+start() { $B relay run --dir $R >>$R/node.log 2>&1 & pid=$!; echo $pid >relay-0.pid; settle relay-0; sleep 3; }
+up --relays 1 --time-scale 20; pid=$(jq -r '.nodes[]|select(.name=="relay-0").pid' $N/cluster.json); stop
 mkdir -p drive $R/store/lots && mount -t tmpfs none drive && mount --bind drive $R/store/lots || exit 2
 start; head -c 1000000 /dev/urandom > f
 id=$(as alice send f --to bob --copies 1 --json --timeout 60s 2>/dev/null | tail -1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2

@@ -2,12 +2,10 @@
 # Two relays on one machine each have a drive on `store/lots`. After a reboot the first one's is absent, and the second's is mounted in its place. The marker there names
 # the other relay, but is not read. The relay starts without its only copy, and a drain says "safe to delete its folder" (A8; 3894569: "no other passes for it").
 # Right: the drain does not end. CONTROL=1 mounts a blank drive instead. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $N/relay-?/store/lots $D/drive?; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-stop() { for i; do kill ${pid[i]}; while [ -e /proc/${pid[i]}/exe ]; do sleep .1; done; done; sleep .5; }
+. "${BUGS:?}/prelude.sh"
+stop() { for i; do kill ${pid[i]}; await "ended ${pid[i]}"; done; }
 start() { for i; do $B relay run --dir $N/relay-$i >>$N/relay-$i/node.log 2>&1 & pid[i]=$!; done; sleep 4; }
-$B dev up --dir $N --relays 3 --time-scale 20 >/dev/null || exit 2; pid=($(jq -r '.nodes[]|select(.name|startswith("relay")).pid' $N/cluster.json)); stop 0 1 2
+up --relays 3 --time-scale 20; pid=($(jq -r '.nodes[]|select(.name|startswith("relay")).pid' $N/cluster.json)); stop 0 1 2
 for i in 0 1 2; do mkdir drive$i && mount -t tmpfs none drive$i || exit 2; done
 for i in 0 1; do mount --bind drive$i $N/relay-$i/store/lots || exit 2; done
 start 1; stop 1; start 0; sleep 3; head -c 1000000 /dev/urandom > f

@@ -2,13 +2,10 @@
 # On a drive that lists names otherwise than they were given (NTFS with ignore_case lists them in lower case; a share may compose accents), a plain
 # receive takes entries of the package for strays and deletes them. With an empty folder it then exits 0 and signs for a package that lacks it (BR3, V1, V3).
 # With a file it downloads everything and exits 5 (V4). Right: the whole package, or exit 5 before the download. Needs ntfs-3g. CONTROL=1 leaves ignore_case out.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d) && cd "$W" || exit 2; P=
-trap '[ -n "$P" ] && kill $P 2>/dev/null; cd "$W"; umount -l drive 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; rm -rf "$W"' EXIT
-bad(){ echo "setup failed: $1"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}"; }
-send(){ D=$(as alice send "$@" --timeout 60s --json | jq -r .delivery); [ ${#D} = 64 ] || bad "the send"; }
-"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || bad "no network"
-truncate -s 100M img; mkdir drive; mkntfs -FQ img >/dev/null 2>&1 && lowntfs-3g $([ -n "${CONTROL:-}" ] || echo -o ignore_case) img drive || bad "no ntfs-3g"
+. "${BUGS:?}/prelude.sh"
+send(){ D=$(as alice send "$@" --timeout 60s --json | jq -r .delivery); [ ${#D} = 64 ] || fail "the send"; }
+up --relays 4 --users alice,bob,carol
+truncate -s 100M img; mkdir drive; mkntfs -FQ img >/dev/null 2>&1 && lowntfs-3g $([ -n "${CONTROL:-}" ] || echo -o ignore_case) img drive || fail "no ntfs-3g"
 mkdir -p project/{Renders/v1,src} reel; echo scene > project/src/scene.txt; head -c 20000000 /dev/urandom > reel/A001.MOV; seen=
 send project --to bob; as bob receive $D --out drive/in --timeout 60s; rc=$?
 [ $rc = 0 ] && [ ! -d drive/in/project/Renders/v1 ] && seen="exit 0 and the delivery is $(as alice status $D --json | jq -r .standing), but Renders/ is deleted. "

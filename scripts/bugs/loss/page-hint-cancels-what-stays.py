@@ -1,48 +1,20 @@
 #!/usr/bin/env python3
 # As upgraded-page-resume-cancels-upload. A new form with a third title is refused with: "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
 # The user takes the second advice, and the half-done upload that was to stay is cancelled. Right: it stays, as it does where the old row was not retitled (CONTROL=1).
-import json, os, shutil, subprocess as sp, sys, tempfile, time, urllib.request, atexit
-NEW, B, W, CONTROL = os.environ['BATON'], os.environ['BATON_DA7122E'], tempfile.mkdtemp(), os.environ.get('CONTROL') == '1'
-def bad(why): print('setup failed:', why); sys.exit(2)
-def home(who): return dict(os.environ, BATON_HOME=f'{W}/net/users/{who}')
-def cli(who, *args): return sp.run([B, *args], env=home(who), capture_output=True, text=True)
-started = []
-@atexit.register
-def end():
-    for p in started: p.kill()
-    sp.run([B, 'dev', 'down', '--dir', W + '/net'], capture_output=True); shutil.rmtree(W, ignore_errors=True)
-if sp.run([B, 'dev', 'up', '--dir', W + '/net', '--relays', '4', '--users', 'alice,bob,carol,dave'], capture_output=True).returncode: bad('no network')
-opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-class Page:
-    def __init__(s, who):
-        s.ui = sp.Popen([B, 'ui', '--json'], env=home(who), stdout=sp.PIPE, stderr=sp.DEVNULL, text=True); started.append(s.ui)
-        s.base, key = json.loads(s.ui.stdout.readline())['url'].split('#key='); s.token = ''
-        s.token = s.api('session', {'key': key})['token']
-    def api(s, path, body=None):
-        data = None if body is None else json.dumps(body).encode()
-        try: return json.load(opener.open(urllib.request.Request(s.base + 'api/' + path, data, {'Authorization': 'Bearer ' + s.token}), timeout=30))
-        except urllib.error.HTTPError as e: return json.load(e)
-    def rows(s): return s.api('transfers')['transfers']
-    def until(s, number, good):
-        for _ in range(3000):
-            row = next((t for t in s.rows() if t['number'] == number), None)
-            if row is None or good(row): return row
-            time.sleep(.02)
-        bad(row)
-    def over(s, number): return s.until(number, lambda t: t['state'] not in ('running', 'queued'))
-    def stop(s, number): s.api(f'transfers/{number}/stop', {}); return s.over(number)
-p = Page('alice'); open(W + '/master', 'wb').write(os.urandom(24000000))
-form = {'places': [{'text': W + '/master'}], 'keep': 86400, 'copies': 3, 'title': 'Reel 1', 'to': {'people': ['bob']}, 'limit': '8Mbit'}
-number = p.api('send', form)['number']; p.until(number, lambda t: t.get('delivery')); time.sleep(5); first = p.stop(number)
+from prelude import *
+OLD = os.environ['BATON_DA7122E']
+up('--relays', '4', '--users', 'alice,bob,carol,dave', program=OLD)
+p = Page('alice', OLD); open(work + '/master', 'wb').write(os.urandom(24000000))
+form = {'places': [{'text': work + '/master'}], 'keep': 86400, 'copies': 3, 'title': 'Reel 1', 'to': {'people': ['bob']}, 'limit': '8Mbit'}
+number = p.api('send', form)['number']; p.until(number, lambda t: t.get('delivery') and t.get('done')); time.sleep(5); first = p.stop(number)
 if not CONTROL:
     number = p.api('send', dict(form, replaces=first['number'], title='Reel One'))['number']; time.sleep(6); edited = p.stop(number)
-    if edited['state'] != 'stopped' or edited['delivery'] != first['delivery']: bad(edited)
-p.ui.terminate(); p.ui.wait(); cli('alice', 'dev', 'down', '--dir', W + '/net'); B = NEW
-if cli('alice', 'dev', 'up', '--dir', W + '/net').returncode: bad('the upgrade')
+    if edited['state'] != 'stopped' or edited['delivery'] != first['delivery']: end(2, edited)
+p.ui.terminate(); p.ui.wait(); subprocess.run([OLD, 'dev', 'down', '--dir', net], check=True); up()
 p = Page('alice'); form.update(title='Reel Two', limit='')
 number = p.api('send', form)['number']
 row = p.over(number)
-if row['state'] != 'failed' or 'stays as it is' not in row['problem'].get('hint', ''): bad(row)
+if row['state'] != 'failed' or 'stays as it is' not in row['problem'].get('hint', ''): end(2, row)
 print(row['problem']['hint']); row = p.over(p.api('send', dict(form, again=True, replaces=number))['number'])
 standing = p.api('deliveries/' + first['delivery'])['standing']
 print(f'the new one is {row["state"]}, and the one that was to stay is {standing}')

@@ -2,12 +2,8 @@
 # Receives a sequence whose held frames are symbolic links onto ext4 without a journal, and cuts the power just after "Complete". No link's inode was synced,
 # so the check at the next start clears them: the signed-for package lacks frames. V1 (exit 0 means synced), V2. Right: all is there after every cut.
 # Needs root, for a loop device. CONTROL=1 syncs before the cut. MKFS gives other options for mkfs.ext4.
-set -u; B=${BATON:?set BATON to the program}
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -m "$0"
-W=$(mktemp -d); cd "$W" || exit 2
-trap '"$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; umount "$W/disk" 2>/dev/null; rm -rf "$W"' EXIT
-"$B" dev up --dir net --relays 3 --users alice,bob >/dev/null 2>&1 || { echo "setup failed"; exit 2; }
-as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+up --relays 3 --users alice,bob
 mkdir -p film/seq disk; head -c 300000 /dev/urandom > film/black.dpx; for i in $(seq 100); do ln -s ../black.dpx film/seq/$i.dpx; done
 D=$(as alice send film --to bob --json 2>/dev/null | jq -r .delivery); [ ${#D} -gt 20 ] || exit 2
 bad=0

@@ -3,16 +3,9 @@
 # HOW=running (default): the store is copied while the relay is stopped, `set --store` is run once it runs again, and a delivery comes before the restart. `drain` then says "safe to delete" (O3).
 # HOW=mv: `mv store/* drive` fills the drive, and has taken the marker away, so nothing is compared. HOW=cp: the drive fills, so all lots have their names there, and half are empty.
 # Right: it is refused, or the relay has the lots. CONTROL=1: the relay is restarted at once, or the drive is large enough. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $R/store $D/drive*; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-ask() { as "$@" --json --timeout 60s 2>/dev/null | tail -1; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-relay() { for _ in $(seq ${2:-60}); do [ "$($B relay status --dir $R --json 2>/dev/null | jq "$1")" = true ] && return; sleep 1; done; false; }
+. "${BUGS:?}/prelude.sh"
 work() { start relay-0; relay .reachable || exit 2; sleep 1; }
-$B dev up --dir $N --relays 2 --time-scale 10 >/dev/null || exit 2; stop relay-0 relay-1; HOW=${HOW:-running}; size=4m; [ -z "$CONTROL" -a $HOW != running ] || size=200m
+up --relays 2 --time-scale 10; stop relay-0 relay-1; HOW=${HOW:-running}; size=4m; [ -z "$CONTROL" -a $HOW != running ] || size=200m
 mkdir drive; mount -t tmpfs -o size=$size none drive && mkdir drive/store || exit 2
 name() { $B relay set --dir $R --store drive/store || { echo "right: refused"; exit 0; }; }
 if [ $HOW = running ]; then cp -a $R/store/. drive/store; work; name; [ -z "$CONTROL" ] || { stop relay-0; work; }; else work; fi

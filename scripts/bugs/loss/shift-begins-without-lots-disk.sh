@@ -2,16 +2,9 @@
 # A relay with --hours has its lots on a drive at `store/lots`. The drive is away when its hours begin, and is mounted a few seconds later. The relay works
 # the whole shift as an empty one: `status` and `doctor` see nothing wrong, the delivery is `lost`, `receive` fails, and `drain` says "safe to delete its
 # folder" of the only copy (O8, O3, C7). Right: with the drive back the package arrives. CONTROL=1 mounts the drive before the hours begin. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $R/store $D/drive; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-ask() { as "$@" --json --timeout 60s 2>/dev/null | tail -1; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-relay() { for _ in $(seq ${2:-60}); do [ "$($B relay status --dir $R --json 2>/dev/null | jq "$1")" = true ] && return; sleep 1; done; false; }
+. "${BUGS:?}/prelude.sh"
 export TZ=UTC
-$B dev up --dir $N --relays 2 --time-scale 20 >/dev/null || exit 2; stop relay-0 relay-1
+up --relays 2 --time-scale 20; stop relay-0 relay-1
 mkdir -p drive $R/store/lots && mount -t tmpfs none drive && mount --bind drive $R/store/lots || exit 2
 start relay-0; relay .reachable || exit 2; head -c 1000000 /dev/urandom > f
 id=$(ask alice send f --to bob --copies 1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2

@@ -2,15 +2,8 @@
 # A store on a drive is copied to another while the relay runs. A copier lists a folder first and then takes its files, here by name as rsync does. A delivery comes
 # meanwhile, so the copy lacks its lots and has the stamp that was renewed for them. The manual says that "an earlier copy is refused". It is taken (O3, O8).
 # Right: it is refused, as with CONTROL=1 (the copier is through before the delivery comes). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; umount -l $R/store/lots $R/store $D/drive*; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-ask() { as "$@" --json --timeout 60s 2>/dev/null | tail -1; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-relay() { for _ in $(seq ${2:-60}); do [ "$($B relay status --dir $R --json 2>/dev/null | jq "$1")" = true ] && return; sleep 1; done; false; }
-$B dev up --dir $N --relays 2 --time-scale 10 >/dev/null || exit 2; stop relay-0 relay-1; mkdir drive1 drive2; mount -t tmpfs none drive1 && mount -t tmpfs none drive2 || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 2 --time-scale 10; stop relay-0 relay-1; mkdir drive1 drive2; mount -t tmpfs none drive1 && mount -t tmpfs none drive2 || exit 2
 mv $R/store drive1 && $B relay set --dir $R --store drive1/store >/dev/null || exit 2
 start relay-0; relay .reachable || exit 2; sleep 1
 for i in 1 2 3 4 5 6 7 8 9; do head -c 1000000 /dev/urandom > e$i; ask alice send e$i --to bob --copies 1 | jq -r .delivery | grep -q '^[0-9a]' && break; done # one that sorts before the stamp

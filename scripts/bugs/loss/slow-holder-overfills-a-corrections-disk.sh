@@ -2,11 +2,9 @@
 # docs/versions.md, docs/files.md: a recipient who never had the first version gets all of the second, and too little space fails before the download.
 # The corrected film only has a longer header, so each piece is made of two borrowed ones. Carol has 84 MiB free for its 70 MB, and one holder pauses.
 # Right: she gets it, as when no holder pauses (CONTROL=1). Needs jq, and root for a tmpfs.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -CONT $slow; $B dev down --dir $N >/dev/null; cd /; umount $D/disk; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 60s; }
-send() { as alice send reel "$@" --json 2>>log | jq -er 'select(.safe).delivery'; }
-$B dev up --dir $N --relays 3 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"; TIMEOUT=60s
+send() { as alice send reel "$@" --json 2>>log | jq -r 'select(.safe).delivery' | grep .; }
+up --relays 3 --users alice,bob,carol
 mkdir reel disk; head -c 70000000 /dev/urandom >film; cp film reel
 v1=$(send --to bob --copies 1) && { echo "a longer header"; cat film; } >reel/film && v2=$(send --replaces $v1 --to bob,carol) || exit 2
 mount -t tmpfs -o size=84m none disk || exit 2

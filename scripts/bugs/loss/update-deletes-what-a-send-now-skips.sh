@@ -2,12 +2,9 @@
 # docs/versions.md: skipped names that an earlier release sent stay in an update.
 # Each release sends a folder with names that a send now skips, and Bob receives it with that release. Today's program then sends a correction.
 # Right: Bob's update deletes only the scene that Alice has cut. CONTROL=1 puts no such names in the folder.
-set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
-trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
+. "${BUGS:?}/prelude.sh"
 fail(){ echo "setup failed: $*: $(tail -2 log)"; exit 2; }
 as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s 2>>log; }
-send(){ as alice send "$@" --json | jq -er 'select(.safe).delivery'; }
-rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
 list(){ (cd out/film && find . -type f | sort); }
 for old in "$BATON_DA7122E" "$BATON_B613C1B" "$BATON_9F0F77B"; do
   "$old" dev up --dir net --relays 3 >log 2>&1 || fail network

@@ -3,8 +3,8 @@
 # the same command on the same files takes the source for changed. (1) Bob was revoked after the handoff: the rerun exits 0 with a second delivery, and
 # he receives the film (S8, S10). (2) A half-done upload is cancelled, and begins from nothing (G1: half-done sends open as they are).
 # Right: Bob stays out, and the upload resumes, as with no Thumbs.db (CONTROL=1). Needs jq.
-NEW=${BATON:?}; OLD=${BATON_DA7122E:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $NEW dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
+. "${BUGS:?}/prelude.sh"
+NEW=${BATON:?}; OLD=${BATON_DA7122E:?}
 as() { BATON_HOME=$N/users/$2 $1 "${@:3}" --timeout 60s; }
 $OLD dev up --dir $N --relays 3 --users alice,bob,carol >/dev/null || exit 2
 for d in one two; do mkdir $d; head -c 6000000 /dev/urandom >$d/film; echo a >$d/notes; [ -n "$CONTROL" ] || echo b >$d/Thumbs.db; done

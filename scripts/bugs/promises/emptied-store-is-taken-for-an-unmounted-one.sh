@@ -2,16 +2,9 @@
 # The disk of a relay's folder turns read-only; its store is on another disk, and sound. Its deliveries end, and it deletes their lots.
 # The volunteer reboots, which mends the disk. Promise (volunteers.md): such a restart only "forgets the traffic since the failure".
 # Right: the relay starts, as when the disk is mended before the stop (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
-await() { for _ in $(seq 200); do eval "$1" && return; sleep .3; done; echo "never: $1"; exit 2; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || node $n pid); kill $p; await "[ ! -e /proc/$p/exe ]"; done; sleep .5; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$1.log 2>&1 & echo $! >$1.pid; }
-listed() { await "$B relay status --dir $N/$1 2>&1 | grep -q '^Roster *listed'"; }
+. "${BUGS:?}/prelude.sh"
 send() { id=$(as alice send "$@" --to bob --timeout 60s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2; }
-$B dev up --dir $N --relays 3 --time-scale 20 >/dev/null || exit 2
+up --relays 3 --time-scale 20
 stop relay-0; mv $R/store disk; $B relay set --dir $R --store disk >/dev/null && mount --bind $R $R || exit 2
 start relay-0; listed relay-0; echo film >film; send film
 await "mount -o remount,ro,bind $R"; as alice cancel $id >/dev/null || exit 2; await '! ls disk/lots/*.lot >/dev/null 2>&1'

@@ -2,11 +2,9 @@
 # An invite key's invite fails, and the night's backup copies its folder. The rerun gives the invite. Later the folder is put back from that copy.
 # Promise (operators.md): invites go on "from any copy of the folder, since the record nodes remember which are given".
 # Right: a volunteer of each of two invites can join, as when the copy is older than the failure (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; R=$N/relay-0; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-await() { for _ in $(seq 200); do eval "$1" && return; sleep .3; done; echo "never: $1"; exit 2; }
+. "${BUGS:?}/prelude.sh"
 net() { await "$B network status --dir $N --json 2>/dev/null | jq -es '.[0] | .epoch == 1 and .records_up == 5' >/dev/null"; }
-$B dev up --dir $N --relays 1 --time-scale 20 >/dev/null || exit 2
+up --relays 1 --time-scale 20
 key=$($B network inviter --dir guild $N/network.json | grep -o 'id[a-z0-9]\{40,\}' | head -n 1)
 $B network change --dir $N --add-inviter guild=$key --count 20 >/dev/null && cp $N/next.json . || exit 2
 for i in 0 1 2 3 4; do $B record approve --dir $N/record-$i next.json >/dev/null; done; net

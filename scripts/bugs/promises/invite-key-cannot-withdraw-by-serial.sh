@@ -1,14 +1,7 @@
 #!/bin/bash
 # An invite key's folder is restored from a backup, and an unused invite that it signed after the backup has gone astray. Promise (docs/operators.md): withdrawing
 # such an invite by its serial number works, although the command exits with 3. Right: nobody can join by it, as with the root key's restored folder (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout ${T:-30s}; }
-change() { # EPOCH FOLDER FLAGS
-  $B network change --dir "${@:2}" >/dev/null || exit 2
-  for node in $N/record-?; do $B record approve --dir $node $2/next.json >/dev/null || exit 2; done
-  for _ in $(seq 100); do $B network status --dir $N/record-1 --json 2>/dev/null | jq -e "all(.records[]; .epoch == $1 and .stage == \"serving\")" >/dev/null && return; sleep .3; done; exit 2
-}
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 $B dev up --dir $N --relays 1 >/dev/null && key=$($B network inviter --dir guild $N/network.json) || exit 2
 change 1 $N --add-inviter guild=$key --roles user
 folder=guild; [ -n "$CONTROL" ] && folder=$N

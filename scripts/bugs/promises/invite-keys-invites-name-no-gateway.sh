@@ -1,15 +1,7 @@
 #!/bin/bash
 # No faults. The root key is kept offline, so an invite key invites. A gateway is added after that key's folder was made. Promise: adding a gateway takes effect at once, and new invites name it.
 # Right: a newcomer behind a proxy that allows only the gateway can join, as by the root key's invite (CONTROL=1). WAY=restore: the root's folder is from an earlier backup. Needs jq and python3.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout ${T:-30s}; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$N/$1/node.log 2>&1 & echo $! >$1.pid; }
-change() { # EPOCH FOLDER FLAGS
-  $B network change --dir "${@:2}" >/dev/null || exit 2
-  for node in $N/record-?; do $B record approve --dir $node $2/next.json >/dev/null || exit 2; done
-  for _ in $(seq 100); do $B network status --dir $N/record-1 --json 2>/dev/null | jq -e "all(.records[]; .epoch == $1 and .stage == \"serving\")" >/dev/null && return; sleep .3; done; exit 2
-}
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 cat >proxy.py <<'PY'
 import socket,sys,threading
 allowed=sys.argv[1]; s=socket.create_server(("127.0.0.1",0),backlog=512); print(s.getsockname()[1],flush=True)
@@ -28,7 +20,7 @@ while True: threading.Thread(target=serve,args=(s.accept()[0],),daemon=True).sta
 PY
 python3 proxy.py 127.0.0.1:4441 >port 2>/dev/null &
 for _ in $(seq 100); do [ -s port ] || sleep .1; done
-proxied() { HTTPS_PROXY=http://127.0.0.1:$(cat port) NO_PROXY= no_proxy= "$@"; }
+proxied() { HTTPS_PROXY=http://127.0.0.1:$(cat port) "$@"; }
 $B dev up --dir $N --relays 1 >/dev/null && key=$($B network inviter --dir guild $N/network.json) || exit 2
 change 1 $N --add-inviter guild=$key --roles user
 $B network backup --dir $N --out backup >/dev/null && $B gateway init --dir $N/gateway-0 --network $N/network.json --addr 127.0.0.1:4441 --limit 100Mbit >card 2>/dev/null || exit 2
@@ -36,6 +28,6 @@ start gateway-0; sleep 1; $B network gateways --dir $N --add card | grep ': up' 
 folder=guild; [ -n "$CONTROL" ] && folder=$N
 [ "$WAY" != restore ] || { folder=restored; $B network restore --dir restored --from backup; } || exit 2
 sleep 3; $B network invite --dir $folder --user ann >invite || exit 2
-T=10s proxied as ann join invite && { echo "Ann has joined through the gateway"; exit 0; }
+TIMEOUT=10s proxied as ann join invite && { echo "Ann has joined through the gateway"; exit 0; }
 as ann join invite >/dev/null 2>&1 || exit 2
 echo "the new invite names no gateway, so Ann can't join from behind her proxy"; exit 1

@@ -1,10 +1,8 @@
 #!/bin/bash
 # A `receive --only` is killed while it prepares the destination. The whole package then arrives there, which "deletes them all" (files.md), but that part's
 # hidden folder stays, with its empty folders, and nothing names it. Right: it is deleted, as after a kill during the download (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -p); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 120s; }
-$B dev up --dir $N --relays 3 >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"; TIMEOUT=120s
+up --relays 3
 mkdir -p film/frames; echo notes > film/notes; mkdir film/frames/{1000..3999}; head -c 5000000 /dev/urandom > film/frames/f
 id=$(as alice send film --to bob --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 BATON_HOME=$N/users/bob $B receive $id --out in --only frames --limit 500kB >said 2>&1 & part=$!

@@ -2,11 +2,8 @@
 # Promise (docs/reference.md, Run a send again): "A new delivery does not go to people whom you added ... with `add`. The send names them."
 # Carol is added, both sign, a file changes, and the same send is run again. AGAIN=1: nobody signs, and the send has --again.
 # Right: the send names Carol, as it does if nobody has signed (CONTROL=1).
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 4 --users alice,bob,carol
 mkdir film; echo 1 >film/a
 id=$(as alice send film --to bob --json | field delivery) && as alice add $id --to carol >/dev/null || exit 2
 flag=

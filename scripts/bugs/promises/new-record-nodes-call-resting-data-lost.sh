@@ -1,13 +1,9 @@
 #!/bin/bash
 # Five new record nodes run with a draft that waits for approval. Meanwhile a delivery is handed off, its holder drains to another relay to change its disk, and that relay is switched off for a while. Then the change takes effect.
 # Promises (data-path.md "When a receive can't finish"): a receive waits while a relay that may hold the data is away. Right: exit 75, as without the approvals (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout ${T:-30s}; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 send() { as $1 send "${@:2}" --json 2>said | jq -r 'select(.safe).delivery' | grep .; }
-stop() { for n; do p=$(cat $n.pid 2>/dev/null || jq -r ".nodes[]|select(.name==\"$n\").pid" $N/cluster.json); kill $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .3; }
-start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$N/$1/node.log 2>&1 & echo $! >$1.pid; }
-$B dev up --dir $N --relays 1 --time-scale 60 >/dev/null || exit 2
+up --relays 1 --time-scale 60
 flags=; for i in 0 1 2 3 4; do
   $B record init --dir $N/record-new$i --addr 127.0.0.1:910$i >card$i 2>/dev/null || exit 2
   flags+=" --add card$i --remove $(jq -r ".nodes[] | select(.name == \"record-$i\").addr" $N/cluster.json)"
@@ -20,9 +16,9 @@ sleep 3; stop relay-1; rm -r $N/relay-0/store; { $B relay drain --dir $N/relay-0
 $B dev add --dir $N --relays 3 >/dev/null || exit 2; sleep 20
 if [ -z "$CONTROL" ]; then
   for node in $N/record-?; do $B record approve --dir $node $N/next.json >/dev/null || exit 2; done
-  sleep 20; $B network status --dir $N --json | jq -e '.epoch == 1 and .relays_up >= 3' >/dev/null || exit 2
+  sleep 20; $B network status --dir $N --json | jq '.epoch == 1 and .relays_up >= 3' | grep -qx true || exit 2
 fi
-T=40s as bob receive $d --out got >said 2>&1; code=$?; tail -n 2 said
+TIMEOUT=40s as bob receive $d --out got >said 2>&1; code=$?; tail -n 2 said
 state=$(as alice status $d --json | jq -r '.recipients[0].state')
 start relay-1; sleep 5; as bob receive $d --out got >/dev/null 2>&1 && cmp film got/film || exit 2
 echo "while the holder was away, receive exited $code and the record said '$state'; the data was whole"; [ $code = 75 ]

@@ -1,9 +1,8 @@
 #!/bin/bash
-# One bit flips in a record node's own note on a delivery, while it runs commit 2609d00, which kept no checksums. After the upgrade the node sums the row as it is,
-# and serves on. Right: it says that it is damaged and stops, as for the same bit after the upgrade (CONTROL=1). Needs go and jq.
-set -u; B=${BATON:?set BATON to the program}; OLD=${BATON_2609D00:?}; W=$(mktemp -d) && cd "$W" || exit 2
-trap '"$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; rm -rf "$W"' EXIT
-[ -z "${CONTROL:-}" ] || OLD=$B
+# Limit: commit 2609d00 kept no checksums, so a bit that flipped in a record node's row before the upgrade is not found.
+# Right: the upgraded node takes the row as it is, and stops as damaged when the same bit flips afterwards. Needs go and jq.
+. "${BUGS:?}/prelude.sh"
+OLD=${BATON_2609D00:?}
 cat > note.go <<'GO'
 package main
 
@@ -34,7 +33,11 @@ GO
 go -C "${BATON_SRC:?}" build -o "$W/flip" "$W/note.go" && "$OLD" dev up --dir net --relays 3 --users alice,bob >/dev/null 2>&1 || exit 2
 head -c 100000 /dev/urandom > f; BATON_HOME=$W/net/users/alice "$OLD" send f --to bob --timeout 60s >/dev/null 2>&1 || exit 2
 "$OLD" dev down --dir net >/dev/null && ./flip "$(find net/record-0 -name '*.db' | head -1)" || exit 2
-timeout 10 "$B" record run --dir net/record-0 > log 2>&1; rc=$?
+timeout 10 "$B" record run --dir net/record-0 > log 2>&1
+[ $? = 124 ] || { cat log; echo "FAULT: the node does not take the old store"; exit 1; }
+./flip "$(find net/record-0 -name '*.db' | head -1)" || exit 2
+timeout 60 "$B" record run --dir net/record-0 > log 2>&1; rc=$?
+grep 'in an epoch' log && { echo "FAULT: the node starts with a row that was damaged after the upgrade"; exit 1; }
 grep -i damaged log && [ $rc != 124 ] && exit 0
 [ $rc = 124 ] || exit 2
-echo "FAULT: the node serves on with a damaged row"; exit 1
+echo "FAULT: the node serves on with a row that was damaged after the upgrade"; exit 1

@@ -1,13 +1,10 @@
 #!/bin/bash
-# Promise (docs/custody.md): a silent holder is reported only if "the recipient's own connection worked". Bob's own line is down for some
+# Promise (docs/design/custody.md): a silent holder is reported only if "the recipient's own connection worked". Bob's own line is down for some
 # (scaled) minutes during his download. All relays are sound, and stay up.
 # Right: no holder is reported, as without the outage (CONTROL=1). Needs root, nft, setpriv and jq.
-[ -n "$INSIDE" ] || exec env INSIDE=1 unshare -n "$0" "$@"
-ip link set lo up || exit 2
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2; scale=${SCALE:-10}
-trap 'exec 2>/dev/null; kill $R; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-$B dev up --dir $N --relays ${RELAYS:-24} --time-scale $scale >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+scale=${SCALE:-10}
+up --relays ${RELAYS:-24} --time-scale $scale
 head -c 100000000 /dev/urandom >film
 id=$(as alice send film --to bob --timeout 30s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 copies() { find $N -name '*.lot' | wc -l; }; before=$(copies)

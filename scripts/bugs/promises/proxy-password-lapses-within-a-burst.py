@@ -1,21 +1,9 @@
 #!/usr/bin/env python3
 # Promise (docs/reference.md, Behind a proxy): a refused password is not tried often enough to lock an account.
 # During a send, a proxy drops its tunnels, accepts the password once more, and then refuses it. Right: fewer than ten logins fail. CONTROL=1 only drops the tunnels.
-import atexit, base64, os, re, shutil, socket, subprocess, sys, tempfile, threading, time, traceback
-B, D, CONTROL = os.environ["BATON"], tempfile.mkdtemp(), os.environ.get("CONTROL")
-os.chdir(D)
-ENV = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
-def run(home, *args, **env):
-    return subprocess.run([B, *args], env={**ENV, "BATON_HOME": f"{D}/n/users/{home}", **env}, input="", capture_output=True, text=True)
-def tidy(): run("alice", "dev", "down", "--dir", "n"); shutil.rmtree(D, ignore_errors=True)
-def end(code, text): print(text); sys.exit(code)
-atexit.register(tidy)
-sys.excepthook = lambda *e: (traceback.print_exception(*e), tidy(), os._exit(2))
-def must(*args):
-    done = run(*args)
-    return done.stdout if done.returncode == 0 else end(2, "setup failed: " + done.stderr)
-
 import select, socketserver
+from prelude import *
+
 outage, refused, accepted = float("inf"), [], []
 class Proxy(socketserver.BaseRequestHandler):
     def handle(self):
@@ -35,7 +23,7 @@ class Proxy(socketserver.BaseRequestHandler):
         except (OSError, IndexError): pass
 class Server(socketserver.ThreadingTCPServer): daemon_threads, request_queue_size = True, 512
 threading.Thread(target=Server(("127.0.0.1", 3128), Proxy).serve_forever, daemon=True).start()
-must("alice", "dev", "up", "--dir", "n", "--relays", "30")
+up("--relays", "30")
 open("reel", "wb").write(os.urandom(40_000_000))
 outage = time.time() + 8
 done = run("alice", "send", "reel", "--to", "bob", "--limit", "2MB", "--timeout", "20s", HTTPS_PROXY="http://ann:right@127.0.0.1:3128")

@@ -1,14 +1,12 @@
 #!/bin/bash
-# Promise (docs/custody.md): keepers order repair of lots that lack a copy. Two of eight relays come back in turn from an
+# Promise (docs/design/custody.md): keepers order repair of lots that lack a copy. Two of eight relays come back in turn from an
 # old copy of their folder. Right: the orders end once every lot has its copies, as after plain restarts (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -rp); $B dev down --dir $N >/dev/null; wait; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-stop() { p=$(cat pid$1 2>/dev/null || jq ".nodes[]|select(.name==\"relay-$1\").pid" $N/cluster.json); kill -9 $p; while [ -e /proc/$p/exe ]; do sleep .1; done; sleep .4; }
+. "${BUGS:?}/prelude.sh"
+stop() { p=$(cat pid$1 2>/dev/null || jq ".nodes[]|select(.name==\"relay-$1\").pid" $N/cluster.json); kill -9 $p; await "ended $p"; }
 start() { $B relay run --dir $N/relay-$1 >>$N/relay-$1/node.log 2>&1 & echo $! >pid$1; until $B relay status --dir $N/relay-$1 2>&1 | grep -q 'Roster *listed'; do kill -0 $! || exit 2; sleep .2; done; }
 backlog() { $B network status --dir $N --json | jq .backlog; }
 orders() { cat $N/relay-?/node.log | grep -c 'ordered repair'; }
-$B dev up --dir $N --relays 8 --time-scale 20 >/dev/null || exit 2
+up --relays 8 --time-scale 20
 for i in 0 1; do stop $i; cp -a $N/relay-$i old$i; start $i; done; sleep 2
 for i in $(seq 12); do head -c 2500000 /dev/urandom >f$i; as alice send f$i --to bob --timeout 30s >/dev/null 2>&1 || exit 2; done
 for i in 0 1 1; do stop $i; [ -n "$CONTROL" ] || { rm -rf $N/relay-$i; cp -a old$i $N/relay-$i; }; start $i; sleep 12; done

@@ -1,11 +1,10 @@
 #!/bin/bash
 # No faults. With --keep 0, `status` says "the data is deleted within 30 minutes of the last receipt". Bob receives 6 MB, and signs.
 # Right: the relays have deleted it a fifth later than `status` says, as the last release does (CONTROL=1). Needs jq.
-B=${BATON:?}; [ -z "$CONTROL" ] || B=${BATON_9F0F77B:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
+[ -z "$CONTROL" ] || B=${BATON_9F0F77B:?}
 lots() { find $N -name '*.lot' | wc -l; }
-$B dev up --dir $N --relays 3 --time-scale 60 >/dev/null || exit 2 # a minute takes a second
+up --relays 3 --time-scale 60 # a minute takes a second
 head -c 6000000 /dev/urandom >film
 id=$(as alice send film --to bob --keep 0 --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 said=$(as alice status $id | grep -oP 'deleted within \K[0-9]+(?= minutes)') || { echo "status names no limit"; exit 0; }

@@ -2,11 +2,8 @@
 # Promise (docs/files.md, When the name is taken): if adding to a folder "is interrupted, run the command again"; after 130 the same command resumes.
 # 82 MB go with --overwrite into an existing folder on a 110 MB drive. Ctrl-C comes while the files get their final names.
 # Right: the same command ends the job, which needs no more room. CONTROL=1 leaves the Ctrl-C out.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+. "${BUGS:?}/prelude.sh"
+up --relays 4 --users alice,bob,carol
 mkdir film drive; head -c $((20000 * 4096)) /dev/urandom | split -a 5 -d -b 4096 - film/f
 mount -t tmpfs -o size=105M none drive && mkdir drive/film || exit 2
 id=$(as alice send film --to bob --json | field delivery) || exit 2

@@ -2,15 +2,12 @@
 # Promise (docs/volunteers.md, --capacity): "If you lower it, the relay hands the excess on ... It keeps what no other relay can take."
 # Three relays hold a delivery, and a fourth is empty, with ample room. Two of the volunteers lower their capacity by a quarter.
 # Right: at least one hands its excess on, as when only one lowers it (CONTROL=1). Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill $(jobs -rp); $B dev down --dir $N >/dev/null; wait; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
-await() { for _ in $(seq 600); do eval "$1" && return; sleep .1; done; echo "never: $1"; exit 2; }
-stop() { for i; do p=$(jq ".nodes[]|select(.name==\"relay-$i\").pid" $N/cluster.json); kill $p; done; for i; do p=$(jq ".nodes[]|select(.name==\"relay-$i\").pid" $N/cluster.json); await "[ ! -e /proc/$p/exe ]"; done; sleep .5; }
+. "${BUGS:?}/prelude.sh"
+stop() { for i; do p=$(jq ".nodes[]|select(.name==\"relay-$i\").pid" $N/cluster.json); kill $p; done; for i; do p=$(jq ".nodes[]|select(.name==\"relay-$i\").pid" $N/cluster.json); await "ended $p"; done; }
 start() { for i; do $B relay run --dir $N/relay-$i >log$i 2>&1 & done; }
 listed() { await "$B network status --dir $N 2>&1 | grep -q '^Relays  *$1 up'"; }
 lots() { for i; do ls $N/relay-$i/store/lots; done | grep -c '\.lot$'; }
-$B dev up --dir $N --relays 4 --time-scale 120 >/dev/null || exit 2
+up --relays 4 --time-scale 120
 stop 3; listed 3; head -c 30000000 /dev/urandom >film
 id=$(as alice send film --to bob --timeout 30s --json 2>/dev/null | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 stop 0 1; for i in 0 $([ -n "$CONTROL" ] || echo 1); do $B relay set --dir $N/relay-$i --capacity 26MB || exit 2; done

@@ -1,11 +1,9 @@
 #!/bin/bash
 # Carol has signed for version 1, and later leaves, so the operator withdraws her. Promise: `send --replaces` goes to the earlier version's recipients.
 # Right: the correction goes to Bob with a warning, as a resumed one does, or the error names Carol and a way on. CONTROL=1: nobody is withdrawn. Needs jq.
-B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
-trap 'exec 2>/dev/null; kill -9 $(jobs -rp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
-as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout ${T:-30s}; }
+. "${BUGS:?}/prelude.sh"; TIMEOUT=30s
 send() { as $1 send "${@:2}" --json 2>said | jq -r 'select(.safe).delivery' | grep .; }
-$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+up --relays 4 --users alice,bob,carol
 head -c 300000 /dev/urandom >film; d=$(send alice film --to bob,carol) && as carol receive $d --out got >/dev/null 2>&1 || exit 2
 [ -n "$CONTROL" ] || $B network withdraw --dir $N carol >/dev/null || exit 2
 echo more >>film; as alice send film --replaces $d >said 2>&1 && { echo "the correction is handed off"; exit 0; }

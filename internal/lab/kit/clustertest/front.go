@@ -9,6 +9,8 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
+const hiddenPort = 7300
+
 // FrontEveryNode restarts each node on another port, and has handle take what
 // comes to its old one.
 func FrontEveryNode(t *testing.T, c *cluster.Cluster, handle func(node *cluster.Node, x *front.Exchange)) {
@@ -25,6 +27,9 @@ func Front(t *testing.T, c *cluster.Cluster, nodes []*cluster.Node, equip func(*
 		Check(t, node.Kill())
 		settings := Must(nodedir.Inspect(node.Dir))(t)
 		f := Must(front.Listen(t.Context(), callers, settings.Key, node.Addr))(t)
+		if node.Host != nil { // in fake time
+			f.Node.Addr = node.Host.Addr(hiddenPort)
+		}
 		settings.Listen = f.Node.Addr
 		Check(t, settings.Save())
 		equip(node, f)

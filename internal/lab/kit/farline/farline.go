@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	packetBytes = 4096
-	// queueBytes is what the kernel may hold of one connection before the line.
-	queueBytes = 32 << 10
+	// A packet has a millisecond's bytes, and at least leastPacketBytes.
+	leastPacketBytes = 4096
+	// queuePackets is what the kernel may hold of one connection before the line.
+	queuePackets = 8
 )
 
 // A Shape is a line's rate each way, in bytes a second, and its round trip. The zero value is no limit.
@@ -27,6 +28,8 @@ type Shape struct {
 	Rate      int64
 	RoundTrip time.Duration
 }
+
+func (s Shape) packetBytes() int { return max(int(s.Rate/1000), leastPacketBytes) }
 
 // A Line is shared by all the connections through it.
 type Line struct {
@@ -45,7 +48,8 @@ func Open(shape Shape, allowed func(addr string) bool) *Line {
 	if shape.Rate > 0 {
 		limit = rate.Limit(shape.Rate)
 	}
-	l := &Line{shape: shape, allowed: allowed, up: rate.NewLimiter(limit, packetBytes), down: rate.NewLimiter(limit, packetBytes)}
+	burst := max(leastPacketBytes, int(shape.Rate/250)) // a fast line makes up for timers that are late
+	l := &Line{shape: shape, allowed: allowed, up: rate.NewLimiter(limit, burst), down: rate.NewLimiter(limit, burst)}
 	l.server = httptest.NewServer(http.HandlerFunc(l.tunnel))
 	return l
 }
@@ -55,11 +59,14 @@ func (l *Line) Env() []string {
 	return []string{"HTTPS_PROXY=" + l.server.URL, "NO_PROXY=", "no_proxy="}
 }
 
+// Addr returns the proxy's address, for a browser.
+func (l *Line) Addr() string { return l.server.Listener.Addr().String() }
+
 // Close takes no more connections. Each one ends with its caller.
 func (l *Line) Close() { l.server.Close() }
 
 func (l *Line) tunnel(w http.ResponseWriter, r *http.Request) {
-	if r.Method != http.MethodConnect || !l.allowed(r.Host) {
+	if !l.allowed(r.Host) {
 		w.WriteHeader(http.StatusForbidden)
 		return
 	}
@@ -75,7 +82,12 @@ func (l *Line) tunnel(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer caller.Close()
-	_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
+	if r.Method == http.MethodConnect {
+		_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
+	} else { // a browser asks for a page, and later requests follow on the same connection
+		time.Sleep(l.shape.RoundTrip / 2)
+		_ = r.WriteProxy(node) // a failure ends the first read
+	}
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hangUp()
 	var answered atomic.Bool
@@ -102,13 +114,13 @@ type packet struct {
 // carry returns once all that from has sent is delivered, or either end has failed.
 func (l *Line) carry(ctx context.Context, to, from net.Conn, pace *rate.Limiter, sent func()) {
 	if l.shape.Rate > 0 {
-		_ = from.(*net.TCPConn).SetReadBuffer(queueBytes)
+		_ = from.(*net.TCPConn).SetReadBuffer(queuePackets * l.shape.packetBytes())
 	}
 	flying := make(chan packet, 256)
 	go func() {
 		defer close(flying)
 		for {
-			data := make([]byte, packetBytes)
+			data := make([]byte, l.shape.packetBytes())
 			n, err := from.Read(data)
 			if err != nil || pace.WaitN(ctx, n) != nil {
 				return

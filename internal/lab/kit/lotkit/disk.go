@@ -47,7 +47,10 @@ type Disk struct {
 	peak    int64
 }
 
-type inode struct{ data, synced []byte }
+type inode struct {
+	data, synced []byte
+	renamedOver  bool // it loses its name only in the rename that gives that name to another
+}
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk { return &Disk{names: map[string]*inode{}, durable: map[string]*inode{}} }
@@ -66,7 +69,7 @@ func (d *Disk) PowerCut(rng *rand.Rand) *Disk {
 	lands := func() bool { return rng != nil && rng.IntN(2) == 0 }
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	// A rename lands whole or not at all, so each file has one name or none.
+	// A rename lands whole or not at all, so each file has one name or none, and a name that it takes over is never free.
 	nameOf, now := map[*inode]string{}, map[*inode]string{}
 	for name, node := range d.durable {
 		nameOf[node] = name
@@ -79,10 +82,11 @@ func (d *Disk) PowerCut(rng *rand.Rand) *Disk {
 	after := NewDisk()
 	for _, node := range slices.SortedFunc(maps.Keys(all), func(a, b *inode) int { return strings.Compare(all[a], all[b]) }) {
 		name := nameOf[node]
-		if lands() {
+		replaced := node.renamedOver && d.names[name] != nil
+		if lands() && !replaced {
 			name = now[node]
 		}
-		if name == "" {
+		if name == "" || replaced && after.names[name] != nil {
 			continue
 		}
 		data := make([]byte, len(node.data))
@@ -92,7 +96,7 @@ func (d *Disk) PowerCut(rng *rand.Rand) *Disk {
 				copy(data[at:], node.data[at:min(at+buffer.PageBytes, len(data))])
 			}
 		}
-		after.names[name] = &inode{data, bytes.Clone(data)}
+		after.names[name] = &inode{data: data, synced: bytes.Clone(data)}
 	}
 	after.durable = maps.Clone(after.names)
 	return after
@@ -106,7 +110,7 @@ func (d *Disk) Kill() *Disk {
 	clone := func(from, to map[string]*inode) {
 		for name, node := range from {
 			if copies[node] == nil {
-				copies[node] = &inode{bytes.Clone(node.data), node.synced}
+				copies[node] = &inode{bytes.Clone(node.data), node.synced, node.renamedOver}
 			}
 			to[name] = copies[node]
 		}
@@ -126,6 +130,37 @@ func (d *Disk) Edit(name string, edit func([]byte) []byte) {
 	node := d.names[name]
 	node.data = edit(node.data)
 	node.synced, d.durable[name] = bytes.Clone(node.data), node
+}
+
+// Files returns a copy of every file, by its name.
+func (d *Disk) Files() map[string][]byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := map[string][]byte{}
+	for name, node := range d.names {
+		files[name] = bytes.Clone(node.data)
+	}
+	return files
+}
+
+// Replace puts another file under a name, or none if data is nil. Handles keep the file that they have opened.
+func (d *Disk) Replace(name string, data []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.names, name)
+	if delete(d.durable, name); data != nil {
+		d.names[name] = &inode{data: bytes.Clone(data), synced: bytes.Clone(data)}
+		d.durable[name] = d.names[name]
+	}
+}
+
+// Link makes the name to lead to the file that is under from, if there is one. [Disk.PowerCut] keeps only one of its names.
+func (d *Disk) Link(from, to string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if node := d.names[from]; node != nil {
+		d.names[to] = node
+	}
 }
 
 // Bytes returns the size of all files now, and the most that it has been.
@@ -174,11 +209,12 @@ func (d *Disk) List() (names []string, err error) {
 }
 
 // Create implements [lotstore.FS].
-func (d *Disk) Create(name string, _, size int64) error {
-	return d.do(Create, name, func(*inode) {
+func (d *Disk) Create(name string, _ lotstore.Mode, _, size int64) (f lotstore.File, err error) {
+	err = d.do(Create, name, func(*inode) {
 		d.names[name] = &inode{data: make([]byte, size)}
-		d.peak = max(d.peak, d.bytes())
+		d.peak, f = max(d.peak, d.bytes()), file{d, name, d.names[name]}
 	})
+	return f, err
 }
 
 // Open implements [lotstore.FS].
@@ -196,6 +232,9 @@ func (d *Disk) Size(name string) (size int64, err error) {
 // Rename implements [lotstore.FS].
 func (d *Disk) Rename(from, to string) error {
 	return d.do(Rename, from, func(node *inode) {
+		if old := d.names[to]; old != nil && old != node {
+			old.renamedOver = true
+		}
 		delete(d.names, from)
 		d.names[to] = node
 	})

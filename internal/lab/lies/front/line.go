@@ -2,11 +2,11 @@ package front
 
 import (
 	"context"
-	"sync"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/engine/frame"
+	"baton/internal/system/wait"
 )
 
 // A line is a stream of frames, with calls that wait. One goroutine reads it.
@@ -16,7 +16,7 @@ type line struct {
 
 	decoder            frame.Decoder
 	buffer, in, unsaid []byte
-	writing            sync.Mutex
+	writing            wait.Mutex
 }
 
 func newLine(stream *transport.Stream) (*line, error) {

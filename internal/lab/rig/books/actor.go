@@ -33,10 +33,12 @@ type actor struct {
 	addr   string
 	client *transport.Client
 	leave  context.CancelFunc
+	// passesBy says that it holds no lots, and may leave.
+	passesBy bool
 
 	mu    sync.Mutex
 	state state
-	held  map[delivery.ID]custody.Placement
+	held  map[delivery.ID]delivery.LotSet
 	told  map[delivery.ID]signed.Message // the announcements since its last start
 }
 
@@ -52,11 +54,25 @@ func (a *actor) now() state {
 	return a.state
 }
 
+// newActor returns the troupe's nth actor, which has not started.
+func (t *troupe) newActor(n int) *actor {
+	return &actor{
+		Member: t.Relay(t.First + n), troupe: t, addr: t.addr(t.First + n), passesBy: n%passerBy == 0,
+		held: map[delivery.ID]delivery.LotSet{}, told: map[delivery.ID]signed.Message{},
+	}
+}
+
 func (a *actor) restart() {
+	var boot roster.Boot
+	rand.Read(boot[:])
+	a.setBoot(boot)
+}
+
+func (a *actor) setBoot(boot roster.Boot) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	rand.Read(a.state.boot[:])
-	a.told = map[delivery.ID]signed.Message{}
+	a.state.boot = boot
+	clear(a.told)
 }
 
 func (a *actor) reportSpace() {
@@ -65,18 +81,18 @@ func (a *actor) reportSpace() {
 	a.state.free = capacity - mathrand.Int64N(capacity/16)
 }
 
-func (a *actor) hold(id delivery.ID, placed custody.Placement) {
+func (a *actor) hold(id delivery.ID, lots delivery.LotSet) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.held[id] = placed
+	a.held[id] = lots
 }
 
-// custody shows the placement too, without which no copy counts.
+// custody shows no placement, since repair made all copies.
 func (a *actor) custody(id delivery.ID, nonce custody.Nonce) (wire.CustodyReply, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	placed, held := a.held[id]
-	return wire.CustodyReply{Record: a.record(id, nonce), Placement: placed}, held
+	_, held := a.held[id]
+	return wire.CustodyReply{Record: a.record(id, nonce)}, held
 }
 
 // announcement signs once, so that a played keeper answers as quickly as a real one.
@@ -91,7 +107,7 @@ func (a *actor) announcement(id delivery.ID) signed.Message {
 
 // record needs a.mu.
 func (a *actor) record(id delivery.ID, nonce custody.Nonce) signed.Message {
-	return a.troupe.Sign(a.Key, custody.Record{Delivery: id, Boot: a.state.boot, Seq: 1, Lots: a.held[id].Lots, Nonce: nonce})
+	return a.troupe.Sign(a.Key, custody.Record{Delivery: id, Boot: a.state.boot, Seq: 1, Lots: a.held[id], Nonce: nonce})
 }
 
 // listen answers dial-backs, probes and lookups until ctx ends.
@@ -100,19 +116,18 @@ func (a *actor) listen(ctx context.Context) error {
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
 		return a.now().boot, nil
 	})
-	transport.Handle(mux, wire.Custody, func(_ context.Context, _ identity.ID, q wire.CustodyRequest) (wire.CustodyReply, error) {
-		a.troupe.probes.Add(1)
-		if reply, held := a.custody(q.Delivery, q.Nonce); held {
-			return reply, nil
-		}
-		return wire.CustodyReply{}, wire.Unknown.Refuse("no lot of it is here")
+	transport.Handle(mux, wire.Custody, func(ctx context.Context, from identity.ID, q wire.CustodyRequest) (wire.CustodyReply, error) {
+		return a.troupe.answerProbe(ctx, from, custodyQuestion{a.ID(), q})
 	})
+	transport.Handle(mux, custodyOf, a.troupe.answerProbe)
+	transport.Handle(mux, booted, a.troupe.noteBoot)
 	transport.Handle(mux, wire.Lookup, a.lookup)
 	listener, err := transport.Listen(ctx, a.addr)
 	if err != nil {
 		return err
 	}
-	server := transport.Server{Key: a.Key, Line: a.client.Line(), Handler: mux, MaxConns: 64, Log: slog.New(slog.DiscardHandler)}
+	// The prompter needs many connections.
+	server := transport.Server{Key: a.Key, Line: a.client.Line(), Handler: mux, MaxConns: 4096, Log: slog.New(slog.DiscardHandler)}
 	a.troupe.running.Go(func() { _ = server.Serve(ctx, listener) }) // the record nodes drop an actor that fails
 	return nil
 }
@@ -138,13 +153,14 @@ func (a *actor) checkIn(ctx context.Context, node network.Peer, name string) (st
 }
 
 // follow holds a poll open at a record node until ctx ends. Unlike a real relay
-// it checks in between two polls, so that one connection is enough.
+// it checks in between two polls, so that one connection is enough. It neither fetches editions
+// nor passes them on, so the few real relays fetch theirs from the node, as the top of the tree would.
 func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor) {
 	pace := roster.PaceFor(a.troupe.Net.Timers, a.troupe.Relays)
 	_ = wait.Sleep(ctx, mathrand.N(pace.Push)) // real relays did not start in step
 	for told, waits := a.now(), true; ctx.Err() == nil; {
 		began := time.Now()
-		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: waits, Boot: told.boot})
+		reply, err := a.poll(ctx, node, wire.WatchRequest{From: at, Wait: waits, Boot: told.boot, Editions: waits})
 		if wire.Busy.Has(err) {
 			told, _ = a.checkIn(ctx, node, "check-in with dial-back") // the next poll asks again
 		}
@@ -153,6 +169,10 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 			continue
 		}
 		at = reply.At
+		if len(reply.Editions) > 0 {
+			last, _ := signed.Decode[roster.Edition](reply.Editions[len(reply.Editions)-1]) // the nodes are honest
+			at = last.At
+		}
 		if now := a.now(); now.boot != told.boot || reply.CheckIn {
 			if now.boot != told.boot {
 				a.client.Close()
@@ -161,14 +181,20 @@ func (a *actor) follow(ctx context.Context, node network.Peer, at roster.Cursor)
 		} else if now != told {
 			told, _ = a.checkIn(ctx, node, "check-in")
 		}
-		_ = wait.Sleep(ctx, pace.Push/8-time.Since(began))
+		pause := pace.Push / 8
+		if reply.Rest {
+			pause = reply.Interval
+		}
+		_ = wait.Sleep(ctx, pause-time.Since(began))
 	}
 }
 
 // skimmed is what an actor decodes of a [wire.WatchReply].
 type skimmed struct {
-	At      roster.Cursor
-	CheckIn bool
+	At            roster.Cursor
+	CheckIn, Rest bool
+	Interval      time.Duration
+	Editions      []signed.Message
 }
 
 // poll reads the reply into one of the troupe's few buffers, since thousands of

@@ -4,6 +4,7 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
@@ -55,7 +57,13 @@ type Phase struct {
 	// Of one played relay, on average.
 	Polls       float64 `json:"polls"`
 	PolledBytes float64 `json:"polled_bytes"` // in the replies
-	Probes      int64   `json:"probes"`       // by all real keepers
+	Probes      int64   `json:"probes"`       // by all real keepers and record nodes
+	Lookups     int64   `json:"lookups"`      // of played keepers, for the record nodes' verdicts
+	// Of one delivery.
+	MeanHolders float64 `json:"mean_holders"`
+	MostHolders int     `json:"most_holders"`
+	// Verdicts is what the first record node had judged at the end of the rest. Other phases have none.
+	Verdicts *custody.Overview `json:"verdicts,omitempty"`
 }
 
 type run struct {
@@ -67,6 +75,7 @@ type run struct {
 	keepers      []*recordtest.Member
 	users        []*user
 	parcels      []*parcel
+	verdicts     *custody.Overview
 }
 
 // Run passes each phase to done. It fails unless every delivery is certified,
@@ -87,7 +96,13 @@ func Run(ctx context.Context, config Config, done func(Phase)) (err error) {
 	defer func() { cancel(); err = errors.Join(err, r.stop()) }()
 	return measure(ctx, r.nodes, func(p Costs) {
 		each := float64(t.Count)
-		done(Phase{p, r.watch.take(), float64(t.polls.Swap(0)) / each, float64(t.polledBytes.Swap(0)) / each, t.probes.Swap(0)})
+		phase := Phase{
+			Costs: p, Calls: r.watch.take(), Polls: float64(t.polls.Swap(0)) / each, PolledBytes: float64(t.polledBytes.Swap(0)) / each,
+			Probes: t.probes.Swap(0), Lookups: t.lookups.Swap(0), Verdicts: r.verdicts,
+		}
+		phase.MeanHolders, phase.MostHolders = t.holdings.spread()
+		r.verdicts = nil
+		done(phase)
 	},
 		step{Name: "enrol", Do: r.enrol},
 		step{Name: "hand off", Do: r.handOffAll},
@@ -128,6 +143,7 @@ func (r *run) enrol(ctx context.Context) error {
 	if err := r.enrolActors(ctx); err != nil {
 		return err
 	}
+	r.troupe.listEveryone()
 	for i := range realKeepers {
 		r.keepers = append(r.keepers, r.troupe.Relay(i))
 		if err := launch(ctx, r.Binary, r.troupe.relayNode(i, filepath.Join(r.Dir, fmt.Sprint("relay-", i))), r.nodes[recordNodes+i]); err != nil {
@@ -163,7 +179,7 @@ func (r *run) enrolActors(ctx context.Context) error {
 	err := r.troupe.enrol(ctx)
 	for _, u := range r.understudies {
 		if err == nil {
-			err = u.enrolled()
+			err = u.done()
 		}
 	}
 	return err
@@ -231,7 +247,7 @@ func (r *run) handOffAll(ctx context.Context) error {
 	r.parcels = make([]*parcel, r.Deliveries)
 	return spread(ctx, r.Deliveries, func(ctx context.Context, i int) error {
 		r.parcels[i] = r.newParcel(i, relays)
-		return r.handOff(ctx, r.parcels[i])
+		return r.handOff(ctx, r.parcels[i], relays)
 	})
 }
 
@@ -259,6 +275,7 @@ func (r *run) rest(ctx context.Context) error {
 			if lost := reply.Backlog.LostDeliveries + reply.Unknown; err == nil && lost > 0 {
 				return fmt.Errorf("the network is not at rest: a record node searches it for %d deliveries", lost)
 			}
+			r.verdicts = cmp.Or(reply.Checked, r.verdicts)
 			return err
 		})
 	})

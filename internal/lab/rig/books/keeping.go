@@ -4,20 +4,37 @@ import (
 	"context"
 	"sync"
 
-	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/wire"
 )
 
-// prompter is the number of a relay that never leaves, in the process that plays the holders.
+// prompter is the number of a relay that never leaves, in the process that keeps the holders' books.
 const prompter = realKeepers + 1
 
 // holdings has the holders of each delivery. It is safe for concurrent use.
 type holdings struct {
-	mu      sync.Mutex
-	holders map[delivery.ID][]*actor
+	mu       sync.Mutex
+	holders  map[delivery.ID][]*actor
+	everyone map[identity.ID]*actor
+}
+
+// actor returns nil for a relay that is not played.
+func (h *holdings) actor(id identity.ID) *actor {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.everyone[id]
+}
+
+// spread returns how many holders a delivery has on average, and at most.
+func (h *holdings) spread() (mean float64, most int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, holders := range h.holders {
+		mean, most = mean+float64(len(holders))/float64(len(h.holders)), max(most, len(holders))
+	}
+	return mean, most
 }
 
 func (h *holdings) set(id delivery.ID, holders []*actor) {
@@ -36,11 +53,24 @@ func (h *holdings) of(id delivery.ID) []*actor {
 // record nodes would take each delivery for lost, and ask every relay about it.
 func (a *actor) lookup(ctx context.Context, _ identity.ID, q wire.LookupRequest) (reply wire.LookupReply, _ error) {
 	t := a.troupe
-	if t.First > prompter {
-		return transport.Do(ctx, t.actors[1%t.Count].client, network.Peer{ID: t.Relay(prompter).ID(), Addr: t.addr(prompter)}, wire.Lookup, q)
+	if t.isUnderstudy() {
+		return askPrompter(ctx, t, wire.Lookup, q)
 	}
-	for _, h := range t.holdings.of(q.Delivery) {
-		reply.Records = append(reply.Records, h.announcement(q.Delivery))
+	t.lookups.Add(1)
+	holders := t.holdings.of(q.Delivery)
+	for _, h := range holders {
+		if q.Lots.Len() == 0 || h.holdsAny(q.Delivery, q.Lots) {
+			reply.Records = append(reply.Records, h.announcement(q.Delivery))
+		}
+	}
+	if q.Summary {
+		reply.Summary = &custody.Summary{Holders: len(holders), Fewest: copies}
 	}
 	return reply, nil
+}
+
+func (a *actor) holdsAny(id delivery.ID, lots delivery.LotSet) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.held[id].Intersect(lots).Len() > 0
 }

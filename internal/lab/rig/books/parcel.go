@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
@@ -26,7 +27,8 @@ const (
 	// log scale, and one in n has n recipients or more.
 	leastBytes, mostBytes = 100e6, 20e9
 	mostRecipients        = 40
-	largestHolders        = timedSize - timedSize/passerBy // all that hold lots
+	copies                = 3
+	largestHolders        = timedSize - timedSize/passerBy // at its handoff
 	progressSteps         = 19                             // of the largest; the others' recipients report once
 )
 
@@ -43,7 +45,9 @@ type parcel struct {
 	largest    bool
 	sender     *user
 	recipients []*user
-	holders    []*actor
+	first      []*actor // the holders at the handoff
+	holders    []*actor // those that repair leaves
+	rng        *rand.Rand
 	keeper     *network.Peer // a real one, if any is among its keepers
 }
 
@@ -57,7 +61,7 @@ func (p *parcel) label(call string) string {
 
 func (r *run) newParcel(i int, relays *roster.Roster) *parcel {
 	rng := rand.New(rand.NewPCG(uint64(i), 0))
-	p := &parcel{largest: i == 0, sender: r.users[mostRecipients+i%senders]}
+	p := &parcel{rng: rng, largest: i == 0, sender: r.users[mostRecipients+i%senders]}
 	bytes, recipients := int64(leastBytes*math.Pow(mostBytes/leastBytes, rng.Float64())), int(min(1/(1-rng.Float64()), mostRecipients))
 	if p.largest {
 		bytes, recipients = r.Largest, mostRecipients
@@ -65,17 +69,19 @@ func (r *run) newParcel(i int, relays *roster.Roster) *parcel {
 	for _, n := range rng.Perm(mostRecipients)[:recipients] {
 		p.recipients = append(p.recipients, r.users[n])
 	}
-	offer := r.troupe.Offer(p.sender.Member, bytes, statement.Offer{Salt: recordtest.Salt(i)})
+	format := r.troupe.Net.Offers()
+	rankings := placement.RankingsFor(format, geometry.Geometry{ContentBytes: bytes})
+	offer := r.troupe.Offer(p.sender.Member, bytes, statement.Offer{Format: format, Rankings: rankings, Salt: recordtest.Salt(i)})
 	if p.Delivery = offer; i < len(r.keepers)*keptByEach {
 		r.rig(p, r.keepers[i%len(r.keepers)], relays)
 	}
-	holders := placement.HandoffSpread(p.Geometry, 3)
+	holders := placement.HandoffSpread(p.Geometry, copies)
 	if p.largest {
 		holders = largestHolders
 	}
 	for _, n := range rng.Perm(len(r.troupe.actors)) {
-		if n%passerBy != 0 && len(p.holders) < min(holders, 3*p.Geometry.Lots()) {
-			p.holders = append(p.holders, r.troupe.actors[n])
+		if !r.troupe.actors[n].passesBy && len(p.first) < min(holders, copies*p.Geometry.Lots()) {
+			p.first = append(p.first, r.troupe.actors[n])
 		}
 	}
 	return p
@@ -97,8 +103,9 @@ func (r *run) rig(p *parcel, keeper *recordtest.Member, relays *roster.Roster) {
 	}
 }
 
-// handOff does a sender's and the holders' calls, up to the certificate.
-func (r *run) handOff(ctx context.Context, p *parcel) error {
+// handOff does a sender's and the holders' calls, up to the certificate. The lots go straight to where repair would
+// take them, so the sender's own holders are only in the roll call.
+func (r *run) handOff(ctx context.Context, p *parcel, relays *roster.Roster) error {
 	records := p.sender.records
 	var grant statement.Grant
 	err := r.watch.time(ctx, "admit", func() (err error) { grant, err = records.Admit(ctx, p.Offer); return err })
@@ -112,13 +119,13 @@ func (r *run) handOff(ctx context.Context, p *parcel) error {
 		p.Attachments = nil
 	}
 	propose("name recipients", p.NameAll(members(p.recipients, func(u *user) *recordtest.Member { return u.Member })...)...)
-	roll := p.RollCall(members(p.holders, func(a *actor) *recordtest.Member { return a.Member }))
-	for i, a := range p.holders {
-		a.hold(p.ID, roll.Placements[i])
+	roll := p.RollCall(members(p.first, func(a *actor) *recordtest.Member { return a.Member }))
+	if err == nil {
+		offer, _ := signed.Decode[statement.Offer](p.Offer) // the nodes have admitted it
+		err = r.troupe.scatter(p, placement.TermsOfOffer(p.ID, offer), relays, p.rng)
 	}
-	r.troupe.holdings.set(p.ID, p.holders)
 	if err == nil && p.keeper != nil {
-		err = r.tellKeeper(ctx, p, wire.PublishRequest{Grant: grant, Placements: roll.Placements})
+		err = r.tellKeeper(ctx, p, wire.PublishRequest{Grant: grant})
 	}
 	propose("seal and certify", p.Seal(), p.Certify(roll))
 	return err
@@ -131,12 +138,14 @@ func members[T any](all []T, member func(T) *recordtest.Member) (members []*reco
 	return members
 }
 
-// tellKeeper has each holder announce on a new connection, and the sender publish.
+// tellKeeper has each holder announce on a new connection, and the sender publish as many receipts as its roll call has.
 func (r *run) tellKeeper(ctx context.Context, p *parcel, publish wire.PublishRequest) error {
 	for _, a := range p.holders {
 		m := a.announcement(p.ID)
-		publish.Receipts = append(publish.Receipts, m)
-		client := transport.NewClient(a.Key, a.client.Line())
+		if len(publish.Receipts) < len(p.first) {
+			publish.Receipts = append(publish.Receipts, m)
+		}
+		client := transport.NewClient(a.Key, new(transport.Line))
 		err := r.watch.time(ctx, "keeper: announce", func() error {
 			defer client.Close()
 			request := wire.AnnounceRequest{Announcements: []wire.Announcement{{Delivery: p.ID, Record: m, Grant: &publish.Grant}}}
@@ -180,7 +189,7 @@ func (r *run) collect(ctx context.Context, p *parcel, u *user) error {
 	if err == nil && p.keeper != nil {
 		err = r.watch.time(ctx, p.label("keeper: lookup"), func() error {
 			reply, err := transport.Do(ctx, u.client, *p.keeper, wire.Lookup, wire.LookupRequest{Delivery: p.ID, Ticket: named.Ticket})
-			if err == nil && len(reply.Records) != len(p.holders) {
+			if n := len(reply.Records); err == nil && (n > len(p.holders) || 10*n < 9*len(p.holders)) { // a probe may fail, and no played relay passes an audit
 				return fmt.Errorf("the keeper names %d of %d holders", len(reply.Records), len(p.holders))
 			}
 			return err

@@ -14,11 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"baton/internal/connect/transport"
-	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
@@ -28,10 +26,9 @@ const (
 	// troupeSize is the actors of one process. Each takes six open files, and
 	// five more while it is dialled back.
 	troupeSize = 2000
-	// The process that times the calls plays fewer, and those hold all the lots.
-	timedSize       = 500
-	enrollingAtOnce = 16
-	readingAtOnce   = 32
+	// The process that times the calls plays fewer. Like troupeSize, it is a multiple of passerBy.
+	timedSize     = 500
+	readingAtOnce = 32
 	// Each minute, one actor in this many does each of these.
 	reportsSpace = 10
 	restarts     = 100
@@ -59,13 +56,13 @@ type troupe struct {
 
 	holdings holdings
 
-	polls, polledBytes, probes, left atomic.Int64
+	polls, polledBytes, probes, lookups, left atomic.Int64
 }
 
 func newTroupe(p part) *troupe {
 	t := &troupe{
 		world: newWorld(p.Port), part: p, watch: newStopwatch(), actors: make([]*actor, p.Count),
-		buffers: make(chan *bytes.Buffer, readingAtOnce), cue: make(chan struct{}), holdings: holdings{holders: map[delivery.ID][]*actor{}},
+		buffers: make(chan *bytes.Buffer, readingAtOnce), cue: make(chan struct{}), holdings: holdings{holders: map[delivery.ID][]*actor{}, everyone: map[identity.ID]*actor{}},
 	}
 	for range readingAtOnce {
 		t.buffers <- new(bytes.Buffer)
@@ -73,28 +70,29 @@ func newTroupe(p part) *troupe {
 	return t
 }
 
-// enrol returns once every record node lists every actor. They run until ctx ends.
+// enrol returns once every record node lists every actor. They run until ctx ends. All join before any is listed,
+// since keeping the first ones listed would take most of the machine.
 func (t *troupe) enrol(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(enrollingAtOnce)
-	for i := range t.actors {
-		group.Go(func() error {
-			life, leave := context.WithCancel(ctx)
-			a := &actor{Member: t.Relay(t.First + i), troupe: t, addr: t.addr(t.First + i), leave: leave, held: map[delivery.ID]custody.Placement{}}
-			a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Line{}), a
-			a.restart()
-			a.reportSpace()
-			if err := a.listen(life); err != nil {
-				return err
-			}
-			if err := t.watch.time(life, "relay's join", func() error { return a.join(life) }); err != nil {
-				return err
-			}
-			t.running.Go(func() { t.linger(life, a) })
-			return t.checkInAll(life, a, "check-in with dial-back")
-		})
+	lives := make([]context.Context, len(t.actors))
+	err := spread(ctx, len(t.actors), func(_ context.Context, i int) error {
+		a := t.newActor(i)
+		life, leave := context.WithCancel(ctx)
+		lives[i], a.leave = life, leave //nolint:fatcontext // each actor has its own
+		a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Line{}), a
+		a.restart()
+		a.reportSpace()
+		if err := a.listen(life); err != nil {
+			return err
+		}
+		return t.watch.time(life, "relay's join", func() error { return a.join(life) })
+	})
+	if err != nil {
+		return err
 	}
-	return group.Wait()
+	return spread(ctx, len(t.actors), func(_ context.Context, i int) error {
+		t.running.Go(func() { t.linger(lives[i], t.actors[i]) })
+		return t.checkInAll(lives[i], t.actors[i], "check-in with dial-back")
+	})
 }
 
 func (t *troupe) checkInAll(ctx context.Context, a *actor, name string) error {
@@ -141,7 +139,10 @@ func (t *troupe) play(ctx context.Context) error {
 		}
 	}
 	t.churn(ctx, reportsSpace, 1, (*actor).reportSpace)
-	t.churn(ctx, restarts, 1, (*actor).restart)
+	t.churn(ctx, restarts, 1, func(a *actor) {
+		a.restart()
+		_ = t.tellBoot(ctx, a) // else its records are stale, as if it were slow to announce
+	})
 	t.churn(ctx, leaves, passerBy, func(a *actor) { a.leave() })
 	return nil
 }
@@ -158,7 +159,7 @@ func (t *troupe) churn(ctx context.Context, oneIn, stride int, do func(*actor)) 
 
 // Understudy plays more relays for [Run], in a process with its own limit on open
 // files. It reads its part from in, reports its enrolment with a line, takes a
-// line as its cue, and returns at the end of in.
+// line as its cue, answers with a line, and returns at the end of in.
 func Understudy(ctx context.Context, in io.Reader, out io.Writer) error {
 	lines := bufio.NewScanner(in)
 	lines.Scan()
@@ -174,6 +175,12 @@ func Understudy(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	if _, err := fmt.Fprintln(out); err != nil || !lines.Scan() {
+		return err
+	}
+	if err := spread(ctx, t.Count, func(ctx context.Context, i int) error { return t.tellBoot(ctx, t.actors[i]) }); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(out); err != nil {
 		return err
 	}
 	if err := t.play(ctx); err != nil {
@@ -206,7 +213,8 @@ func hire(ctx context.Context, command []string, p part) (u understudy, err erro
 	return u, json.NewEncoder(u.in).Encode(p)
 }
 
-func (u understudy) enrolled() error {
+// done waits for the end of what the understudy was last told to do.
+func (u understudy) done() error {
 	if _, err := u.out.Read(make([]byte, 1)); err != nil {
 		return fmt.Errorf("a process of made-up relays ended early: %w", err)
 	}
@@ -214,6 +222,8 @@ func (u understudy) enrolled() error {
 }
 
 func (u understudy) play() error {
-	_, err := fmt.Fprintln(u.in)
-	return err
+	if _, err := fmt.Fprintln(u.in); err != nil {
+		return err
+	}
+	return u.done()
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/storage/nodedir"
@@ -30,6 +31,7 @@ func newWorld(port uint16) world {
 	w := world{recordtest.NewWorld(recordNodes), port}
 	w.Net.Timers.Audit = 1000 * time.Hour // there is no data to prove
 	w.Net.Timers.Heartbeat = time.Second  // for the shortest lease; the played senders have no heartbeat
+	w.Net.Format = delivery.NewestFormat
 	for i := range w.Net.Records {
 		w.Net.Records[i].Addr = w.addr(i - recordNodes)
 	}

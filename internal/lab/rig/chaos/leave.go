@@ -67,7 +67,7 @@ func (m *machine) setHours(ctx context.Context, left time.Duration) (undo func()
 	return func() error { return m.set(ctx, "--hours", "all") }
 }
 
-// nearLimit leaves the relay a few megabytes of this month's traffic, by the tally that docs/formats.md describes.
+// nearLimit leaves the relay a few megabytes of this month's traffic, by the tally that docs/design/formats.md describes.
 func (m *machine) nearLimit(ctx context.Context) (undo func() error) {
 	const limit, spent = 1_000_000_000, 985_000_000
 	m.restartAfter(func() error {

@@ -129,7 +129,7 @@ type budget struct {
 	mostUnsound  int
 }
 
-// mostUnsound is how many record nodes may lie or lose their disk during one vote; see docs/record.md.
+// mostUnsound is how many record nodes may lie or lose their disk during one vote; see docs/design/record.md.
 const mostUnsound = 2
 
 // spend reports whether m may lose data now.

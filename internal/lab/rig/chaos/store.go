@@ -76,7 +76,7 @@ func (m *machine) setFull(full bool) error {
 	return m.disk.free()
 }
 
-// A lotFile is a file in a relay's store, as docs/formats.md describes it.
+// A lotFile is a file in a relay's store, as docs/design/formats.md describes it.
 type lotFile struct {
 	path, delivery string
 	lot            int

@@ -16,7 +16,7 @@ import (
 // A Rule is a promise, or a part of one, that a history can break.
 type Rule string
 
-// The rules. docs/promises.md ties each to its promise.
+// The rules. docs/design/promises.md ties each to its promise.
 const (
 	Lost       Rule = "lost"       // a handed-off delivery did not reach a recipient
 	Copies     Rule = "copies"     // the disks held fewer copies than were promised

@@ -125,7 +125,7 @@ func (d *delivery) awaitsGone(receive command) bool {
 }
 
 // splitsVote reports whether an edit says that it met the release in a split vote, and can have: the
-// release may have been due, and a record node had a fault. docs/record.md gives that exit code 75.
+// release may have been due, and a record node had a fault. docs/design/record.md gives that exit code 75.
 func (c *checker) splitsVote(d *delivery, edit command) bool {
 	struck := slices.ContainsFunc(c.faultsIn(edit.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
 	due := d.releasable()

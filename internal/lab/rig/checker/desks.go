@@ -32,7 +32,10 @@ func (d desk) line(step history.Step, house string) (none history.Recipient) {
 }
 
 // Exit code 1 stands for any failure, so these refusals are known by their words.
-const isNoDeputy = "you are no longer a deputy of its sender"
+const (
+	isNoDeputy  = "you are no longer a deputy of its sender"
+	isUndecided = "one that she had begun"
+)
 
 var hasEnded = []string{"its data is released", "its data stays only for a later version", "the delivery has ended", "the delivery is ending"}
 
@@ -52,8 +55,10 @@ func (c *checker) allowedAtDesk(cmd command) bool {
 	struck := slices.ContainsFunc(c.faultsIn(cmd.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
 	split := cmd.Code == exitLater && struck && strings.Contains(cmd.Stderr, "the record nodes are split")
 	switch cmd.Step {
-	case history.SendCorrection, history.Dismiss: // which race with a release, and with an edit
+	case history.SendCorrection: // which races with a release
 		return split
+	case history.Dismiss:
+		return split || cmd.refusedWith(isUndecided) && c.begunBefore(cmd, history.RevokeLate, cmd.end)
 	case history.EndMaster: // the run that was killed may have ended it, which only a cancel takes for a success
 		return split || cmd.Verb == history.Expire && cmd.refusedWith(hasEnded...) && c.begunBefore(cmd, history.EndMaster, cmd.start)
 	case history.RevokeLate: // the removal may come before her read, or before her vote
@@ -119,6 +124,8 @@ func (c *checker) checkDismissal(d desk) {
 	raced := d[history.RevokeLate]
 	then, last := d.line(history.LookAfterDismissal, raced.Target).Revoked, d.line(history.LookLast, raced.Target).Revoked
 	switch {
+	case d[history.Dismiss].Code == exitOther:
+		c.broke(Deputy, "%s still fails after the sender's decision", d[history.Dismiss])
 	case then != last:
 		c.broke(Deputy, "the effect of %s changed after %s", raced, d[history.Dismiss])
 	case raced.Code == 0 && !last:

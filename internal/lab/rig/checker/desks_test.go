@@ -78,6 +78,8 @@ func TestOnlyTheRightRefusalIsExcusedAtADesk(t *testing.T) {
 		{h.EndMaster, h.EndMaster, h.Expire, other, exitOther, false},
 		{h.EndMaster, h.EndMaster, h.Expire, isNoDeputy, exitOther, false},
 		{h.EndMaster, h.EndMaster, h.Cancel, released, exitOther, false},
+		{h.Dismiss, h.RevokeLate, "deputy", isUndecided, exitOther, true},
+		{h.Dismiss, h.RevokeLate, "deputy", other, exitOther, false},
 		{h.RevokeLate, h.Dismiss, h.Revoke, isNoDeputy, exitOther, true},
 		{h.RevokeLate, h.Dismiss, h.Revoke, "", exitNotFound, true},
 		{h.RevokeLate, h.Dismiss, h.Revoke, other, exitOther, false},

@@ -37,6 +37,8 @@ type Call struct {
 	Stop <-chan struct{}
 	// Then adds to the command what can be seen only once it has ended.
 	Then func(*history.Command)
+	// Watch, if set, runs beside the command's process.
+	Watch func(*cluster.Process)
 
 	cut time.Duration // if not 0, it is killed or interrupted after this long
 }
@@ -64,6 +66,9 @@ func (r *Recorder) Once(ctx context.Context, c Call) (history.Command, cluster.R
 	defer r.running.Add(-1)
 	start := time.Now()
 	process := c.start(context.WithoutCancel(ctx))
+	if started, is := process.(*cluster.Process); is && c.Watch != nil {
+		go c.Watch(started)
+	}
 	if c.Signal = cutShort(ctx, process, c.cut, c.Stop); c.Signal == history.Killed && c.Drive != nil {
 		c.Signal = history.Interrupted
 	}

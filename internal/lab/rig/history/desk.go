@@ -16,6 +16,7 @@ const (
 	AddNewcomer        Step = "add the newcomer"
 	RevokeLate         Step = "revoke the late house"
 	Dismiss            Step = "remove the deputy"
+	Overrule           Step = "keep the late house"
 	LookAfterDismissal Step = "look after the removal"
 	CancelTooLate      Step = "cancel after the removal"
 	FetchLeaked        Step = "receive as the leaked house"

@@ -16,6 +16,7 @@ import (
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
+	"baton/internal/lab/rig/timed"
 	"baton/internal/system/wait"
 )
 
@@ -25,6 +26,9 @@ const (
 	readyTimeout = 2 * time.Minute
 	readyEvery   = 250 * time.Millisecond
 )
+
+// MetricsAddr is within each node's own host.
+const MetricsAddr = "127.0.0.1:9464"
 
 // regions are given to relays in turn.
 var regions = []string{"americas", "europe", "asia"}
@@ -43,6 +47,8 @@ type Network struct {
 	Rendezvous Rendezvous // every machine makes the same calls, and each does the part of its own hosts
 	// InGroups has the users share one invite, and the relays of each region another, which is quicker. Builds before 2609d00 can't make such.
 	InGroups bool
+	// Measured has the nodes serve their metrics at [MetricsAddr], and all processes keep a [Network.TimesFile].
+	Measured bool
 
 	Records, Relays []*Node
 	dev             *cluster.Cluster
@@ -61,8 +67,14 @@ func (w *Network) on(h *Host) *cluster.User {
 	if h.Cores > 0 {
 		limit = []string{"taskset", "--cpu-list", fmt.Sprint("0-", h.Cores-1)}
 	}
+	if w.Measured {
+		limit = append(limit, "env", timed.Variable+"="+w.TimesFile(h))
+	}
 	return &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, h.Name), Prefix: append(h.Enter(), limit...)}
 }
+
+// TimesFile returns where h's latest process has noted the times of its requests. See package timed.
+func (w *Network) TimesFile(h *Host) string { return filepath.Join(w.Dir, h.Name+".times") }
 
 func (w *Network) operator() *cluster.User {
 	operator := &cluster.User{Binary: w.Baton, Home: filepath.Join(w.Dir, "no-home")}
@@ -132,6 +144,9 @@ func (w *Network) nodes(role string, before int, hosts ...*Host) (nodes []*Node)
 }
 
 func (w *Network) run(n *Node, flags ...string) error {
+	if w.Measured {
+		flags = append(flags, "--metrics", MetricsAddr)
+	}
 	n.Command = slices.Concat(w.on(n.Host).Prefix, []string{w.Baton, n.Role, "run", "--dir", n.Dir}, flags)
 	return n.Start()
 }

@@ -52,6 +52,7 @@ type Place struct {
 	Broken bool          // half of its paths are dead or very lossy
 	Hidden bool          // half of its paths are dead
 	Sound  bool          // no broken host has trouble with it
+	Alone  bool          // it shares its machine only if there are too few
 }
 
 // brokenLoss is that of a broken path that is not dead.

@@ -83,9 +83,9 @@ func (p *Port) SetRates(up, down float64) {
 // machines in the first of three regions, and so on.
 func (n *Net) RegionOf(machine int) int { return machine * len(n.RoundTrips) / len(n.Machines) }
 
-// Deal gives each port to the machine with the least to carry, the fastest first.
+// Deal gives each port to the machine with the least to carry, the heaviest first.
 func (n *Net) Deal() {
-	slices.SortStableFunc(n.ports[1:], func(a, b *Port) int { return cmp.Compare(b.Mbit, a.Mbit) })
+	slices.SortStableFunc(n.ports[1:], func(a, b *Port) int { return cmp.Compare(b.weight(), a.weight()) })
 	load := make([]float64, max(len(n.Machines), 1))
 	for _, p := range n.ports {
 		suits := func(machine int) bool { return !n.Own || n.RegionOf(machine) == p.Region }
@@ -95,8 +95,25 @@ func (n *Net) Deal() {
 			}
 		}
 		p.Remote = p.Machine != n.Self
-		load[p.Machine] += p.Mbit
+		load[p.Machine] += p.weight()
 	}
+}
+
+func (p *Port) weight() float64 {
+	const allOthers = 1e9
+	if p.Alone {
+		return allOthers
+	}
+	return p.Mbit
+}
+
+// Rates returns the bytes a second that [Port.Moved] counts on a full line.
+func (p *Port) Rates() (up, down float64) {
+	counted := 1.0
+	if p.net.Own { // it counts hardly any headers
+		counted = workload.Line{Mbit: 8 / 1e6}.PayloadRate()
+	}
+	return counted * p.up.bytesPerSecond, counted * p.down.bytesPerSecond
 }
 
 // Start follows [Net.Deal]. It makes this machine's hosts, and connects them until stop is called.

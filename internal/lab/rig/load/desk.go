@@ -85,8 +85,17 @@ func (d *desk) sendCorrection(ctx context.Context, master string, race bool) (id
 func (d *desk) removeDeputy(ctx context.Context, id string) {
 	defer d.aside(ctx, d.fetch(history.Update, d.early, id, "--overwrite"))()
 	d.killedOnce(ctx, d.edit(history.AddNewcomer, history.Add, id, d.newcomer))
-	defer d.aside(ctx, d.edit(history.RevokeLate, history.Revoke, id, d.late))()
-	d.aside(ctx, d.step(history.Dismiss, d.sender, "deputy", "remove", d.deputy.ID))()
+	awaitEdit := d.aside(ctx, d.edit(history.RevokeLate, history.Revoke, id, d.late))
+	defer awaitEdit()
+	dismiss := d.step(history.Dismiss, d.sender, "deputy", "remove", d.deputy.ID)
+	if wait.Sleep(ctx, d.soon()) == nil && d.killedOnce(ctx, dismiss).Code != 0 { // her edit has its votes
+		if awaitEdit(); d.persist(ctx, dismiss).Code != 0 { // and she was killed before she wrote it
+			keep := d.step(history.Overrule, d.sender, history.Add, id, "--to", d.late.ID)
+			keep.Target = d.late.ID
+			d.persist(ctx, keep)
+			d.persist(ctx, dismiss)
+		}
+	}
 	d.persist(ctx, d.step(history.LookAfterDismissal, d.sender, history.Status, id))
 	d.persist(ctx, d.step(history.CancelTooLate, d.deputy, history.Cancel, id))
 }

@@ -1,0 +1,68 @@
+package admission_test
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+)
+
+func relaysOfSizes(volunteers int, sizes ...int64) (relays []roster.Relay) {
+	for i, size := range sizes {
+		name := fmt.Sprint(i % volunteers)
+		relays = append(relays, roster.Relay{ID: identity.ID{byte(i)}, Addr: "relay:1", Volunteer: name, RankKey: roster.NameRankKey(name), Capacity: size, Uplink: 1e9})
+	}
+	return relays
+}
+
+// All relays here say that they are full.
+func TestWhatAdmissionAllowsIsNoShortage(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.SliceOfN(rapid.Int64Range(1e9, 1e13), 1, 200).Draw(t, "sizes")
+		r := roster.New(relaysOfSizes(rapid.IntRange(1, len(sizes)).Draw(t, "volunteers"), sizes...))
+		copies := rapid.IntRange(1, 8).Draw(t, "copies")
+		limit := admission.Measure(r, copies, 0, placement.MeanLife).Limit
+		room := admission.RoomOn(r, limit)
+		if admission.NoteShortage(r, limit).ShortOfRoom() || room.MissingWithoutLargest > 0 && len(r.Volunteers().Keys) > copies {
+			t.Fatalf("%+v", room)
+		}
+	})
+}
+
+func TestMissingRoomIsNotHiddenByABoastOrADrain(t *testing.T) {
+	sizes := make([]int64, 100)
+	for i := range sizes {
+		sizes[i] = 10
+	}
+	relays := relaysOfSizes(99, sizes...)
+	relays[1].Capacity, relays[2].Draining = 1e12, true
+	r := roster.New(relays)
+	if room := admission.RoomOn(r, 1000); room != (admission.Room{Promised: 1000, Space: 990, Missing: 10, MissingWithoutLargest: 30}) {
+		t.Errorf("%+v", room)
+	}
+	if short := admission.NoteShortage(r, 1000); !short.Within(roster.Filter{Volunteers: []string{"5"}}).ShortOfRoom() || admission.NoteShortage(short, 990).ShortOfRoom() {
+		t.Error("the roster does not follow the shortage")
+	}
+}
+
+func TestAShortageLeavesMostOfTheDisksUsedAndATenthFree(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const space = 40e9
+		promised := rapid.Int64Range(space+1, 2*space).Draw(t, "promised")
+		shortage := admission.NoteShortage(roster.New(relaysOfSizes(4, 10e9, 10e9, 10e9, 10e9)), promised).Shortage()
+		copies, lots := 0, 10*int(roster.Severe)
+		for lot := range lots {
+			if copies += 3; shortage.Hits(lot) {
+				copies--
+			}
+		}
+		if fill := float64(promised) * float64(copies) / float64(3*lots) / space; fill < 0.79 || fill > 0.9 && copies > 2*lots {
+			t.Fatalf("%d lots get %d copies, which fill %.2f of the disks", lots, copies, fill)
+		}
+	})
+}

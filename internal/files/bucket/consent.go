@@ -1,0 +1,102 @@
+package bucket
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/dest"
+	"baton/internal/files/objectstore"
+	"baton/internal/files/tree"
+)
+
+func stampOf(o object) dest.Stamp {
+	sum := digest.Sum("object stamp", fmt.Appendf(nil, "%q %q", o.key, o.etag))
+	return dest.Stamp(binary.BigEndian.Uint64(sum[:]) | 1)
+}
+
+// refuseConflicts lists all that is in the way and may not be replaced, by the rules for a folder. wrong are the
+// entries, in order, whose objects have the right size and other bytes.
+func (d *deposit) refuseConflicts(wrong []int) error {
+	var problems tree.Problems
+	staying := maps.Clone(d.found)
+	for _, o := range d.cut() { // see [deposit.makeWay]
+		delete(staying, o.key)
+	}
+	refusal, named, folders := dest.InTheWay{Stamps: map[int]dest.Stamp{}}, map[int]bool{}, foldersOf(staying)
+	for _, i := range d.Consent.Replace {
+		named[i] = true
+	}
+	var seen []int
+	complete := true
+	for i, e := range d.Listing.Entries {
+		key := d.key(i)
+		o, missing := d.found[key], d.targets[i].state == objectstore.Missing
+		_, differs := slices.BinarySearch(wrong, i)
+		if !d.Only.Has(i) {
+			continue
+		}
+		complete = complete && (!missing || !hasObject(d.Listing, i))
+		switch file := strings.TrimSuffix(key, "/"); {
+		case e.Kind == listing.Folder && staying[file].exists(): // servers hide one of the two
+			refusal.Blocked = true
+			problems.Add(d.top.address(file), "is an object where the package has a folder")
+		case e.Kind == listing.File && folders[key+"/"]:
+			refusal.Blocked = true
+			problems.Add(d.top.address(key+"/"), "is a folder where the package has a file")
+		case !o.exists() || !missing && !differs || d.Consent.Overwrite || named[i] || d.isOtherVersions(o):
+		case d.Consent.Seen[i] == stampOf(o):
+			seen = append(seen, i)
+		default:
+			refusal.Entries = append(refusal.Entries, i)
+		}
+	}
+	if len(refusal.Entries) > 0 { // consent on sight ends with this run, so the next question covers those again
+		refusal.Entries = slices.Sorted(slices.Values(append(refusal.Entries, seen...)))
+	}
+	for _, i := range refusal.Entries {
+		o, why := d.found[d.key(i)], "has other content"
+		if size := d.Listing.Entries[i].Size; o.size != size {
+			why = fmt.Sprintf("has %d bytes, not %d", o.size, size)
+		}
+		refusal.Stamps[i] = stampOf(o)
+		problems.Add(d.top.address(o.key), why)
+	}
+	switch {
+	case refusal.Blocked:
+		return refusal.With(fault.WithHint(problems.Err("these are in the way, and nothing was changed"), "receive under another prefix, or move these away"))
+	case len(refusal.Entries) > 0 && d.Consent.Update:
+		return refusal.With(fault.WithHint(problems.Err("these are in the way and can't be shown to be another version's, so nothing was changed"),
+			"give up each with --replace PATH, or receive under another prefix; if another home received the earlier version, first run `baton check` of that version here"))
+	case len(refusal.Entries) > 0:
+		return refusal.With(fault.WithHint(problems.Err("these are in the way, and nothing was changed"), "receive under another prefix, move these away, or replace them with --overwrite"))
+	case complete || d.Consent.AddBeside || d.Consent.ReplacesAny():
+		return nil
+	}
+	extra := extraAt(d.top, d.Listing, d.found)
+	if refusal.Extra = len(extra); len(extra) == 0 {
+		return nil
+	}
+	err := fault.Local.Errorf("%s is in the way: it holds objects that are not in the package, such as %s", printable.Text(d.top.String()), printable.Text(extra[0]))
+	if len(d.others) > 0 {
+		return refusal.With(fault.WithHint(err, "if that is a later or earlier version, add --overwrite to turn it into this one; or receive under another prefix"))
+	}
+	return refusal.With(fault.WithHint(err, "receive under another prefix, or add the package to this one with --add-beside"))
+}
+
+// foldersOf returns the prefixes of some keys, each with its slash.
+func foldersOf(found map[string]object) map[string]bool {
+	folders := map[string]bool{}
+	for key := range found {
+		for end := strings.LastIndexByte(key, '/'); end >= 0 && !folders[key[:end+1]]; end = strings.LastIndexByte(key[:end], '/') {
+			folders[key[:end+1]] = true
+		}
+	}
+	return folders
+}

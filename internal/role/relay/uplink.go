@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton/internal/connect/courtesy"
+	"baton/internal/core/uplink"
+	"baton/internal/engine/hold"
+	"baton/internal/system/wait"
+)
+
+// The relay notes what its line carries every uplinkStep, and judges by the last uplinkSteps. Those cover the probes of
+// all its witnesses.
+const uplinkStep, uplinkSteps = 5 * time.Second, 14
+
+// measureUplink tests the line whenever [uplink.Record.Due] says so, and has the relay go by the result.
+func (r *relay) measureUplink(ctx context.Context) error {
+	settings := r.node.Relay
+	if !uplink.Affords(settings.MonthlyLimit) {
+		return nil
+	}
+	retries := wait.Backoff{First: uplinkStep, Longest: time.Hour}
+	rates, sent, at := make([]int64, uplinkSteps), r.line.Sent(), time.Now()
+	for pause := uplinkStep + rand.N(uplinkStep); wait.Sleep(ctx, pause) == nil; sent, at = r.line.Sent(), time.Now() {
+		rates, pause = append(rates[1:], int64(float64(r.line.Sent()-sent)/time.Since(at).Seconds())), uplinkStep
+		record, lately := settings.Measured(), uplink.Traffic{Carried: slices.Max(rates), Queued: r.queued.Load()}
+		if !record.Due(time.Now(), settings.Uplink, settings.UploadLimit, lately) || r.drain.active() {
+			continue
+		}
+		rate := courtesy.Trial(ctx, r.node.Key.ID(), r.client, r.follower.Roster())
+		if clear(rates); rate == 0 {
+			pause = retries.Next()
+			continue
+		}
+		retries.Reset()
+		before := settings.Rate()
+		if err := r.node.KeepMeasured(record.With(uplink.Test{At: time.Now(), Rate: rate})); err != nil {
+			r.log.Warn("could not save the uplink's speed", "err", err)
+		}
+		r.log.Info("tested the uplink", "bytes_a_second", rate, "counted", settings.Rate())
+		if settings.Rate() != before {
+			r.host.Post(hold.Rated{Uplink: settings.Rate()})
+			r.follower.CheckInAgain()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package sender
+
+// A new version inherits ids, but the user thinks in names. So it inherits no id whose contact has been given another
+// id, or removed, since the replaced version was sent. Each delivery has a note of the changes that came before
+// this home named their ids in it.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/home"
+	"baton/internal/home/memo"
+	"baton/internal/home/note"
+)
+
+const keyChangesFile = "key-changes.1"
+
+// A KeyChangedError refuses to inherit the old ids of contacts.
+type KeyChangedError struct {
+	error
+	Changes []home.KeyChange
+}
+
+// noteKeyChanges adds to a delivery's note those of known whose old ids the user names in it.
+func noteKeyChanges(h *home.Home, id delivery.ID, known []home.KeyChange, to Addressees) error {
+	if named := concerning(known, to); len(named) > 0 {
+		noted, _ := note.Read[[]home.KeyChange](h, memo.Kind, id.String(), keyChangesFile)
+		return note.Write(h, memo.Kind, id.String(), keyChangesFile, append(noted, named...))
+	}
+	return nil
+}
+
+func concerning(all []home.KeyChange, to Addressees) []home.KeyChange {
+	ids := to.ids()
+	return slices.DeleteFunc(slices.Clone(all), func(c home.KeyChange) bool { return !slices.Contains(ids, c.Old) })
+}
+
+// changedKeys returns the changes that have come to heirs since the replaced version was sent.
+func (s *send) changedKeys(heirs Addressees) ([]home.KeyChange, error) {
+	all, err := s.Home.KeyChanges()
+	before, _ := note.Read[[]home.KeyChange](s.Home, memo.Kind, s.Replaces.String(), keyChangesFile)
+	return slices.DeleteFunc(concerning(all, heirs), func(c home.KeyChange) bool { return slices.Contains(before, c) }), err
+}
+
+// checkKeys refuses inherited recipients among whom there is a changed key. known is the record of the upload that the
+// send resumes, or nil.
+func (s *send) checkKeys(known *record.Record) error {
+	if !s.inherits || known != nil && known.Certificate != nil {
+		return nil
+	}
+	heirs := s.addressees()
+	changes, err := s.changedKeys(heirs.without(heirs.revokedIn(known)))
+	if err != nil || len(changes) == 0 {
+		return err
+	}
+	var what []string
+	for _, c := range changes {
+		how := " has another id now"
+		if c.New == (identity.ID{}) {
+			how = " is no longer a contact"
+		}
+		what = append(what, printable.Text(c.Name)+" ("+c.Old.String()+")"+how)
+	}
+	hint := "name the new version's recipients with --to; `baton status " + s.Replaces.Short() + "` lists the earlier ones, and `baton revoke` shuts an old id out"
+	if known != nil {
+		hint += "; first end the unfinished upload with `baton cancel " + known.ID.Short() + "`"
+	}
+	return fault.WithHint(fault.Usage.Wrap(&KeyChangedError{fmt.Errorf("your contacts have changed since delivery %s was sent: %s", s.Replaces.Short(), strings.Join(what, ", ")), changes}), hint)
+}
