@@ -167,10 +167,8 @@ func TestAnOldRowDoesNotTakeAFolderBack(t *testing.T) {
 			m.shoot("rows-of-versions")
 		},
 		"after an update by the command": func(m mishaps) {
-			out, own := m.t.TempDir(), m.newHouse()
-			ct.Check(m.t, os.CopyFS(own.Home, os.DirFS(m.bob.Home)))
-			m.open(ct.StartUI(m.t, own).Link(m.t))
-			ct.Check(m.t, own.Run(m.t.Context(), "receive", leaveBehind(m, out), "--out", out, "--overwrite").Err())
+			out := m.t.TempDir()
+			ct.Check(m.t, m.bob.Run(m.t.Context(), "receive", leaveBehind(m, out), "--out", out, "--overwrite").Err())
 			m.click("Resume")
 			m.seeIn(".transfer", "Failed", "this is version 2", "got version 3")
 			m.holds(out, "notes.txt", "three")

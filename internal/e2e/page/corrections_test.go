@@ -19,6 +19,14 @@ type corrector struct {
 	source string
 }
 
+// correcting opens alice's page, and gives her a folder with these files.
+func correcting(files treetest.Files) func(mishaps) corrector {
+	return func(m mishaps) corrector {
+		m.open(ct.StartUI(m.t, m.alice).Link(m.t))
+		return corrector{m, m.folder(files)}
+	}
+}
+
 func (m corrector) first(flags ...string) string {
 	id := ct.Must(m.alice.Send(m.t.Context(), m.source, "bob", flags...))(m.t).Delivery
 	m.visit("sent", id)
@@ -59,10 +67,8 @@ func has(got cluster.Transfer, name string) bool {
 }
 
 func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	c := ct.Start(t, cluster.Options{Relays: 9, Users: []string{"alice", "bob", "carol", "dave", "erin", "frank"}})
-	for name, play := range map[string]func(corrector){
+	network := cluster.Options{Relays: 9, Users: []string{"alice", "bob", "carol", "dave", "erin", "frank"}}
+	apart(t, network, correcting(treetest.Files{"reel/a.txt": "a", "reel/pay.private": "fees"}), map[string]func(corrector){
 		"what was left out, and the note": func(m corrector) {
 			m.first("--exclude", "*.private", "--note", "Fees inside")
 			second := m.correct(func() { m.fill("note", ""); ct.Check(m.t, ct.Want("the patterns", m.value("exclude"), "*.private")) })
@@ -120,7 +126,7 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 			second := m.correct(func() {})
 			m.edit("revoke", first, "--to", "erin")
 			m.edit("deputy", "add", "frank")
-			ct.Check(m.t, c.User("frank").Run(m.t.Context(), "add", second.Delivery, "--to", "carol").Err())
+			ct.Check(m.t, m.c.User("frank").Run(m.t.Context(), "add", second.Delivery, "--to", "carol").Err())
 			m.edit("deputy", "remove", "frank")
 			m.visit("sent", second.Delivery)
 			third := m.correct(func() {
@@ -133,7 +139,7 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 		},
 		"a former deputy's recipient": func(m corrector) {
 			m.edit("deputy", "add", "dave")
-			ct.Check(m.t, c.User("dave").Run(m.t.Context(), "add", m.first(), "--to", "carol").Err())
+			ct.Check(m.t, m.c.User("dave").Run(m.t.Context(), "add", m.first(), "--to", "carol").Err())
 			m.edit("deputy", "remove", "dave")
 			second := m.correct(func() {
 				m.fill("title", "Second")
@@ -141,13 +147,7 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 				m.refuses("Check the recipients")
 				m.click("named")
 			})
-			ct.Must(c.User("carol").Receive(m.t.Context(), second.Delivery, m.t.TempDir()))(m.t)
+			ct.Must(m.c.User("carol").Receive(m.t.Context(), second.Delivery, m.t.TempDir()))(m.t)
 		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
-			m.open(ct.StartUI(t, m.alice).Link(t))
-			play(corrector{m, m.folder(treetest.Files{"reel/a.txt": "a", "reel/pay.private": "fees"})})
-		})
-	}
+	})
 }

@@ -15,18 +15,9 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-// withCorrector gives each case alice's page and a folder with a private part, on a network that they share.
+// withCorrector gives each case alice's page and a folder with a private part.
 func withCorrector(t *testing.T, cases map[string]func(corrector)) {
-	t.Parallel()
-	b := openBrowser(t)
-	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4, Users: []string{"alice", "bob", "carol", "dave", "erin"}})
-	for name, play := range cases {
-		t.Run(name, func(t *testing.T) {
-			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
-			m.open(ct.StartUI(t, m.alice).Link(t))
-			play(corrector{m, m.folder(treetest.Files{"reel/a.txt": "a", "reel/private/pay.txt": "fees"})})
-		})
-	}
+	apart(t, fiveUsers, correcting(treetest.Files{"reel/a.txt": "a", "reel/private/pay.txt": "fees"}), cases)
 }
 
 func (m corrector) write(name string) { treetest.Write(m.t, m.source, treetest.Files{name: name}) }

@@ -23,6 +23,7 @@ func TestAHouseSendsWorkBackFromThePage(t *testing.T) {
 			m.confirm("Revoke")
 			m.seeIn("tr", "South", "Revoked")
 			m.shoot("requests")
+			alices := eval[string](m.tab, "location.origin")
 
 			m.open(ct.StartUI(m.t, m.newHouse()).Link(m.t))
 			m.paste("link", revoked)
@@ -44,7 +45,7 @@ func TestAHouseSendsWorkBackFromThePage(t *testing.T) {
 			m.see("It is safe to go offline")
 			ct.Check(m.t, ct.Want("the deliveries", len(ct.Must(m.alice.Inbox(m.t.Context()))(m.t)), 1))
 
-			m.open(ct.StartUI(m.t, m.alice).Link(m.t))
+			m.open(alices)
 			m.seeIn("tr", "By your link for North")
 			m.click("Delivery " + ct.Must(m.alice.Inbox(m.t.Context()))(m.t)[0].Delivery[:12])
 			m.click("Cancel delivery")

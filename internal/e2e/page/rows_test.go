@@ -11,25 +11,28 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-// onThePage gives each case the page of one user, on a network that they share.
-func onThePage(t *testing.T, user string, cases map[string]func(mishaps)) {
+// apart plays each case with a browser and a network of its own, so that none sees what another has left.
+func apart[Player any](t *testing.T, network cluster.Options, seat func(mishaps) Player, cases map[string]func(Player)) {
 	t.Parallel()
-	b := openBrowser(t)
-	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4, Users: []string{"alice", "bob", "carol", "dave", "erin"}})
-	ct.Check(t, c.User(user).Run(t.Context(), "group", "add", "houses", c.User("bob").ID, c.User("dave").ID).Err())
 	for name, play := range cases {
 		t.Run(name, func(t *testing.T) {
-			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
-			own := &cluster.User{Binary: c.Binary, Home: filepath.Join(t.TempDir(), "home")}
-			ct.Check(t, os.CopyFS(own.Home, os.DirFS(c.User(user).Home)))
-			if user == "alice" { // a home without her journals would refuse whomever an earlier case has revoked
-				journals, link := filepath.Join(m.alice.Home, "work", "send"), filepath.Join(own.Home, "work", "send")
-				ct.Check(t, errors.Join(os.MkdirAll(journals, 0o700), os.MkdirAll(link, 0o700), os.RemoveAll(link), os.Symlink(journals, link)))
-			}
-			m.open(ct.StartUI(t, own).Link(t))
-			play(m)
+			t.Parallel()
+			m := mishaps{tab: openBrowser(t), c: ct.Start(t, network)}
+			m.alice, m.bob = m.c.User("alice"), m.c.User("bob")
+			play(seat(m))
 		})
 	}
+}
+
+var fiveUsers = cluster.Options{Relays: 3, Records: 4, Users: []string{"alice", "bob", "carol", "dave", "erin"}}
+
+// onThePage gives each case the page of one user.
+func onThePage(t *testing.T, user string, cases map[string]func(mishaps)) {
+	apart(t, fiveUsers, func(m mishaps) mishaps {
+		ct.Check(m.t, m.c.User(user).Run(m.t.Context(), "group", "add", "houses", m.bob.ID, m.c.User("dave").ID).Err())
+		m.open(ct.StartUI(m.t, m.c.User(user)).Link(m.t))
+		return m
+	}, cases)
 }
 
 func (m mishaps) edit(args ...string) { ct.Check(m.t, m.alice.Run(m.t.Context(), args...).Err()) }

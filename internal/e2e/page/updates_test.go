@@ -18,9 +18,8 @@ type updater struct {
 	out, first, second string
 }
 
-func newUpdater(t *testing.T, b *tab, c *cluster.Cluster) *updater {
-	u := &updater{mishaps: mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), &cluster.User{Binary: c.Binary, Home: filepath.Join(t.TempDir(), "home")}}, out: t.TempDir()}
-	ct.Check(t, os.CopyFS(u.bob.Home, os.DirFS(c.User("bob").Home)))
+func newUpdater(m mishaps) *updater {
+	t, u := m.t, &updater{mishaps: m, out: m.t.TempDir()}
 	u.first = ct.Must(u.alice.Send(t.Context(), u.folder(treetest.Files{"reel/a.txt": "one", "reel/cut.txt": "cut"}), "bob"))(t).Delivery
 	ct.Must(u.bob.Receive(t.Context(), u.first, u.out))(t)
 	u.second = ct.Must(u.alice.Send(t.Context(), u.folder(treetest.Files{"reel/a.txt": "two", "reel/new.txt": "new"}), "bob", "--replaces", u.first))(t).Delivery
@@ -55,12 +54,9 @@ func (u *updater) has(name, want string) {
 }
 
 func TestAnUpdateOnThePageTouchesOnlyWhatItSays(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}})
-	for name, play := range map[string]func(*updater){
+	apart(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, newUpdater, map[string]func(*updater){
 		"beside another sender's folder of that name": func(u *updater) {
-			theirs := ct.Must(c.User("carol").Send(u.t.Context(), u.folder(treetest.Files{"reel/a.txt": "her"}), "bob"))(u.t).Delivery
+			theirs := ct.Must(u.c.User("carol").Send(u.t.Context(), u.folder(treetest.Files{"reel/a.txt": "her"}), "bob"))(u.t).Delivery
 			other := &updater{mishaps: u.mishaps, out: u.t.TempDir()}
 			u.visit("inbox", theirs)
 			u.receive("Receive all", other.out, "")
@@ -140,7 +136,5 @@ func TestAnUpdateOnThePageTouchesOnlyWhatItSays(t *testing.T) {
 			u.see("has replaced this delivery", "cut.txt")
 			u.lack("Saved")
 		},
-	} {
-		t.Run(name, func(t *testing.T) { play(newUpdater(t, b, c)) })
-	}
+	})
 }
