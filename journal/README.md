@@ -250,6 +250,7 @@ Each lists what a second reading found, and what it left.
 - [fresh-look-gateways-and-punching](fresh-look-gateways-and-punching.md): gateways and hole punching, and why the fault runs punched so little.
 - [fresh-look-record](fresh-look-record.md): the record and admission.
 - [fresh-look-volunteers](fresh-look-volunteers.md): surplus, limits, invite keys and restrictions.
+- [a-new-users-trial](a-new-users-trial.md): the manual, followed from the release's archive to a browser's receipt, and compared with the last release's.
 - [leads-hooks-and-files](leads-hooks-and-files.md): suspected faults of hooks, reports and hash lists that led to no change.
 - [leads-custody](leads-custody.md): suspected faults of custody that were not mended.
 - [leads-record](leads-record.md): suspected faults of the record that did not repeat.
