@@ -92,3 +92,15 @@ It left one lead, from reading alone. The hold `by_hand` takes a version's patte
 
 A second reader suspected that a missing note of patterns read as "no patterns", and a test confirmed it: a file that a person had excluded went out with the next correction.
 `send` already tells that case by the hash of its options in the journal. `autosend` now asks the same question, and holds the card as `by_hand`.
+
+## An excluded file that comes back
+
+A tester, also a model, followed the hold's own advice and removed the excluded file. The card was then settled with the version that was sent by hand, and its patterns were never read again. When the file was copied in once more, it went out unasked.
+
+| Option | Why, or why not |
+|---|---|
+| Pass the patterns on in autosend's own corrections | No. A resumed send must repeat its patterns, and a command that drops its own `--exclude` would hold every card |
+| Read the patterns of all earlier versions | No. That is a call for each version, and the record does not say which were sent by hand |
+| The card's note lists its versions that were sent by hand | Chosen. A path that their patterns match is held unless the latest version has it, so a consent lasts, and covers no other path |
+
+If the home has lost such patterns, each later correction of that card is held. A later `send --replaces` by hand still inherits only the patterns of the version that it replaces.
