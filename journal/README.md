@@ -211,6 +211,7 @@ These are gone, but their lessons shaped the present one.
 - [a-short-manual](a-short-manual.md): main rules for users, and the rare ones for developers.
 - [studio-workflow](studio-workflow.md): lists, unattended receiving, hooks, hash lists and key backups.
 - [sending-by-itself](sending-by-itself.md): when a card is finished, never sending it twice, and an idle cost that does not grow.
+- [features-together](features-together.md): the new features tried in pairs on real processes, with what was found and what held.
 - [one-queue](one-queue.md): a queue across processes with no leader, limits that change, urgent and paused.
 - [for-programs](for-programs.md): progress as JSON, and refs that make a repeat harmless.
 - [web-page](web-page.md): who can drive the page, and keeping it quick.
