@@ -29,6 +29,7 @@ func TestASendWaitsForAWriterAndThenNamesItsFile(t *testing.T) {
 		time.Sleep(50 * time.Second)
 		ct.Must(writer.WriteString("the rest"))(c)
 		ct.Check(c, writer.Close())
+		ct.AwaitClosed(c, writer.Name())
 		c.Receives("bob", ct.Must(cluster.Last[baton.Handoff](c.Finish(sending, 10*time.Second)))(c).Delivery.String(), "card/clip")
 	})
 }

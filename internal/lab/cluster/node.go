@@ -81,6 +81,10 @@ func (n *Node) Kill() error {
 // Pause freezes the node. Its connections stay open.
 func (n *Node) Pause() error { return n.Signal(Pause) }
 
+// Stopped reports whether a pause has reached all threads of a real process, which on a busy machine takes a while.
+// Only Linux tells, and elsewhere it is always true.
+func (n *Node) Stopped() bool { return stopped(n.PID()) }
+
 // Resume undoes [Node.Pause].
 func (n *Node) Resume() error { return n.Signal(Resume) }
 

@@ -19,6 +19,19 @@ func running(pid int) bool {
 	return err == nil && stat.State != "X" && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
+// stopped does not wait for a thread that waits for the disk. Once one thread has stopped, that one stops after its call.
+func stopped(pid int) (some bool) {
+	threads, _ := procfs.AllThreads(pid) // a process that has ended has none
+	for _, thread := range threads {
+		stat, err := thread.Stat()
+		if err != nil || stat.State != "T" && stat.State != "D" {
+			return false
+		}
+		some = some || stat.State == "T"
+	}
+	return some
+}
+
 func usageOf(pid int) (Usage, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

@@ -13,6 +13,8 @@ func running(pid int) bool {
 	return err == nil && process.Signal(syscall.Signal(0)) == nil
 }
 
+func stopped(int) bool { return true }
+
 func usageOf(int) (Usage, error) { return Usage{}, errors.ErrUnsupported }
 
 func finalPeak(*os.ProcessState) int64 { return 0 }

@@ -276,6 +276,7 @@ func Package(t testing.TB, files int, totalBytes int64, seed uint64) (string, sa
 	} else {
 		Check(t, sample.Tree(path, files, totalBytes, seed))
 	}
+	AwaitClosed(t, path)
 	return path, Must(sample.Describe(path))(t)
 }
 

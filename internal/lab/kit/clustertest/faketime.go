@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -66,6 +67,15 @@ func memoryFolder() string {
 		return ""
 	}
 	return folder
+}
+
+// MemoryDir is [testing.T.TempDir] in memory, if there is room. Use it in real time to receive a package with a
+// symlink. That syncs the whole file system, which takes minutes while other tests write to it.
+func MemoryDir(t testing.TB) string {
+	t.Helper()
+	dir := Must(os.MkdirTemp(memoryFolder(), "baton-files-"))(t)
+	t.Cleanup(func() { Check(t, os.RemoveAll(dir)) })
+	return dir
 }
 
 // Client opens user's home with the public package, until the test ends.

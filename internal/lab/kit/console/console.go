@@ -58,6 +58,7 @@ func (c Console) Write(name string, bytes int) {
 	ct.Must(rand.Read(data))(c)
 	ct.Check(c, os.MkdirAll(filepath.Dir(c.Path(name)), 0o700))
 	ct.Check(c, os.WriteFile(c.Path(name), data, 0o600))
+	ct.AwaitClosed(c, c.Path(name))
 }
 
 // Read returns a file of the test's folder.

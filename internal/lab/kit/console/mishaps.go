@@ -53,6 +53,7 @@ func (c Console) Spoil(paths []string, change func(data []byte)) {
 		file := ct.Must(os.OpenFile(path, os.O_WRONLY, 0))(c)
 		ct.Must(file.Write(data))(c)
 		ct.Check(c, file.Close())
+		ct.AwaitClosed(c, path)
 	}
 }
 
