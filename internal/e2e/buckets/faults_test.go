@@ -83,6 +83,7 @@ func (s *scene) killAfterOnePart(id string) {
 		return fmt.Errorf("no part is noted: %s", receiving.Stderr())
 	})
 	receiving.Kill()
+	s.into.AwaitQuiet()
 	s.into.Intercept(nil)
 	if _, shows := s.into.Objects("in/reel/")["master.mov"]; shows {
 		s.Fatal("a half-sent object has its key")
@@ -136,34 +137,31 @@ func TestAVanishedUploadBeginsAgain(t *testing.T) {
 }
 
 func TestASendNeverMixesTwoVersionsOfAnObject(t *testing.T) {
-	onBoth(t, func(s *scene) {
-		for name, change := range map[string]s3test.Hook{
-			"before it is read": func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-				if strings.HasSuffix(r.URL.Path, "/2.dpx") {
-					s.from.Put("reel/2.dpx", random(9, 1_200_000))
+	t.Parallel()
+	// Each case has a bucket of its own, since a hook may still write after its send has ended.
+	changeAt := func(due func(r *http.Request, lastIsRead bool) bool) func(*testing.T) {
+		return func(t *testing.T) {
+			onBoth(t, func(s *scene) {
+				s.store(small())
+				var lastIsRead atomic.Bool
+				var change sync.Once
+				s.from.Intercept(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+					if due(r, lastIsRead.Load()) {
+						change.Do(func() { s.from.Put("reel/2.dpx", random(9, 1_200_000)) })
+					} else if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/3.wav") {
+						lastIsRead.Store(true)
+					}
+					server.ServeHTTP(w, r)
+				})
+				ct.Fails(s, s.alice.Run(s.Context(), "send", s.from.At("reel"), "--to", "bob"), 5, "changed")
+				for _, offered := range ct.Must(s.bob.Inbox(s.Context()))(s) {
+					ct.Check(s, ct.Want("whether it was handed off", offered.State == "in_custody", false))
 				}
-				server.ServeHTTP(w, r)
-			},
-			"after it is read": func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-				if server.ServeHTTP(w, r); r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/3.wav") {
-					s.from.Intercept(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-						if r.URL.Query().Has("list-type") {
-							s.from.Put("reel/2.dpx", random(9, 1_200_000))
-						}
-						server.ServeHTTP(w, r)
-					})
-				}
-			},
-		} {
-			s.Log(name)
-			s.store(small())
-			s.from.Intercept(change)
-			ct.Fails(s, s.alice.Run(s.Context(), "send", s.from.At("reel"), "--to", "bob"), 5, "changed")
-			for _, offered := range ct.Must(s.bob.Inbox(s.Context()))(s) {
-				ct.Check(s, ct.Want("whether it was handed off", offered.State == "in_custody", false))
-			}
+			})
 		}
-	})
+	}
+	t.Run("before it is read", changeAt(func(r *http.Request, _ bool) bool { return strings.HasSuffix(r.URL.Path, "/2.dpx") }))
+	t.Run("after it is read", changeAt(func(r *http.Request, lastIsRead bool) bool { return lastIsRead && r.URL.Query().Has("list-type") }))
 }
 
 func TestNoReceiptIfAnotherProgramWrites(t *testing.T) {

@@ -38,6 +38,7 @@ func (s *scene) killAt(fits func(*http.Request) bool, args ...string) {
 		}
 	})
 	running.Kill()
+	s.into.AwaitQuiet()
 	s.into.Intercept(nil)
 }
 

@@ -112,6 +112,7 @@ func (s *scene) receive(id string, flags ...string) cluster.Transfer {
 }
 
 func (s *scene) try(id string, flags ...string) cluster.Result {
+	defer s.into.AwaitQuiet()
 	return s.bob.Run(s.Context(), append([]string{"receive", id, "--out", s.into.At("in")}, flags...)...)
 }
 

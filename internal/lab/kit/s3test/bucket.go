@@ -3,8 +3,10 @@ package s3test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -31,6 +33,7 @@ type Bucket struct {
 	s3      *s3.Client
 	hook    atomic.Pointer[Hook]
 	uploads sync.Map // the key of each upload that has got a part, by its id
+	callers sync.Map // the address of each open connection to the proxy
 }
 
 // A Hook takes a request in place of the proxy. server passes it on.
@@ -49,16 +52,25 @@ func (s *Server) NewBucket(t testing.TB) *Bucket {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", addr, r.In.URL.RawQuery
 			r.Out.Header.Del("Expect")
+			r.Out = r.Out.WithContext(t.Context()) // the server goes on without its caller, and [Bucket.AwaitQuiet] must see that end
 		},
 		ModifyResponse: b.count,
 	}
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if hook := b.hook.Load(); hook != nil && *hook != nil {
 			(*hook)(w, r, server)
 		} else {
 			server.ServeHTTP(w, r)
 		}
 	}))
+	proxy.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+		if caller := conn.RemoteAddr().String(); state == http.StateClosed {
+			b.callers.Delete(caller)
+		} else {
+			b.callers.Store(caller, nil)
+		}
+	}
+	proxy.Start()
 	t.Cleanup(func() {
 		proxy.CloseClientConnections()
 		proxy.Close()
@@ -79,6 +91,23 @@ func (b *Bucket) count(answer *http.Response) error {
 		}
 	}
 	return nil
+}
+
+// AwaitQuiet waits until the server has done all that ended programs had asked of it. A write that lands later would
+// look to the next run like another program's.
+func (b *Bucket) AwaitQuiet() {
+	b.t.Helper()
+	last := ct.Must(new(net.Dialer).DialContext(b.t.Context(), "tcp", strings.TrimPrefix(b.URL, "http://")))(b.t) // it is accepted after all theirs
+	defer last.Close()
+	ct.Eventually(b.t, 5*time.Minute, func() error {
+		_, accepted := b.callers.Load(last.LocalAddr().String())
+		for caller := range b.callers.Range {
+			if caller != last.LocalAddr().String() {
+				return fmt.Errorf("the proxy still works for %s", caller)
+			}
+		}
+		return ct.Want("whether the proxy has accepted all calls", accepted, true)
+	})
 }
 
 // IsPart reports whether a request uploads a part.

@@ -77,10 +77,10 @@ func (s *Server) Addr() (string, error) {
 	return s.addr, s.err
 }
 
-// freePorts returns ports below those that the system gives to outgoing connections.
+// freePorts returns ports below those of `baton dev` and of outgoing connections. A server takes seconds to open them.
 func freePorts(count int) (ports []int) {
 	for len(ports) < count {
-		port := 20_000 + mathrand.N(10_000)
+		port := 2000 + mathrand.N(4000)
 		if l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			defer l.Close()
 			ports = append(ports, port)
