@@ -16,7 +16,7 @@ func TestTheDeputiesOfAnyOneUserCanBeVoided(t *testing.T) {
 		for _, group := range []string{"guild", "school"} {
 			ct.Fails(c, c.Try("operator network withdraw --dir $net --void-deputies", group), 2, "one user")
 		}
-		for who, seats := range map[string][]string{"ann": {"guild/ann"}, "ben": {"school#1", "school#2"}} { // ben has one of the two
+		for who, seats := range ct.InOrder(map[string][]string{"ann": {"guild/ann"}, "ben": {"school#1", "school#2"}}) { // ben has one of the two
 			c.Write("note", 5)
 			id := console.Last[struct{ Delivery string }](c, who, "send ./note --to", c.User("alice").ID).Delivery
 			c.Do(who, "deputy add", c.User("bob").ID)

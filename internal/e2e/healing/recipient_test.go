@@ -31,7 +31,7 @@ func TestWhoeverHasTheFilesCanHeal(t *testing.T) {
 		c.Do("guest receive --out ./guest", link)
 		ct.Fails(c, c.Try("carol heal", id, "./film"), 3, "have not collected")
 		carolsView := c.Do("carol log", id)
-		for who, path := range map[string]string{"bob": "./bob/film", "guest": "./guest/film", "dora": "./film"} {
+		for who, path := range ct.InOrder(map[string]string{"bob": "./bob/film", "guest": "./guest/film", "dora": "./film"}) {
 			lose(c, id, 0, 1, 2, width+1, width+2, width+3, width+data, width+data+1)
 			if healed := heal(c, who, id, path); healed.Lots < 4 {
 				c.Errorf("two stripes lacked four lots, and %s is told %+v", who, healed)

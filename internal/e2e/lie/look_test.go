@@ -34,7 +34,7 @@ func TestALyingRecordNodeChangesNothingAboutALink(t *testing.T) {
 	}
 	ct.Receive(t, guest(0), sent.Links[0].Link, manifest)
 	issue("revoke", sent.Delivery, "--to", "revoked")
-	for why, link := range map[string]string{"already used": sent.Links[0].Link, "revoked": sent.Links[1].Link} {
+	for why, link := range ct.InOrder(map[string]string{"already used": sent.Links[0].Link, "revoked": sent.Links[1].Link}) {
 		for n := 1; n < 4; n++ {
 			ct.Fails(t, guest(n).Run(ctx, "show", link), 3, why)
 			ct.Fails(t, guest(n).Run(ctx, "receive", link, "--out", t.TempDir()), 3, why)

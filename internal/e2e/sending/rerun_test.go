@@ -111,7 +111,7 @@ func TestARerunKeepsItsUploadAndUndoesNoEdit(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 9, Records: 4, Users: []string{"alice", "bob", "carol", "dave"}})
 	bob := c.User("bob")
-	for name, story := range map[string]func(r resend){
+	for name, story := range ct.InOrder(map[string]func(r resend){
 		"edits during the upload": func(r resend) {
 			first := []string{"--to", "carol", "--regions", "asia", "--expires", "1d"}
 			begun := r.interrupted(first...)
@@ -232,7 +232,7 @@ func TestARerunKeepsItsUploadAndUndoesNoEdit(t *testing.T) {
 			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked bob")
 			r.wantState(begun, "uploading")
 		},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })
 	}
 }

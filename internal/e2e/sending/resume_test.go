@@ -44,7 +44,7 @@ func TestAResumeGoesOnOnlyWithItsOwnRequest(t *testing.T) {
 			}
 		}
 	}
-	for name, story := range map[string]func(r resend){
+	for name, story := range ct.InOrder(map[string]func(r resend){
 		"an upload": func(r resend) {
 			begun := r.interrupted()
 			refusesOthers(r, begun)
@@ -107,7 +107,7 @@ func TestAResumeGoesOnOnlyWithItsOwnRequest(t *testing.T) {
 				r.Fatal(err)
 			}
 		},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })
 	}
 }

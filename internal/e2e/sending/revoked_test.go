@@ -25,7 +25,7 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 		ct.Check(r, os.Symlink(target, path))
 		return path
 	}
-	for name, story := range map[string]func(r resend, first string) []string{
+	for name, story := range ct.InOrder(map[string]func(r resend, first string) []string{
 		"a longer file":      func(r resend, _ string) []string { r.write("contract.pdf", "the fees"); return same(r) },
 		"the same size":      func(r resend, _ string) []string { r.write("contract.pdf", "THE FEE"); return same(r) },
 		"fewer files":        func(r resend, _ string) []string { return same(r, "--exclude", "sound") },
@@ -86,7 +86,7 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 			ct.Fails(r, r.try("--to", "carol"), 5, files[0])
 			return toCarol(r.path)
 		},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			r := newResend(t, c)
 			r.folder()
@@ -112,7 +112,7 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 func TestWhoCountsAsRevoked(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "carol", "dave"}})
-	for name, story := range map[string]func(r resend){
+	for name, story := range ct.InOrder(map[string]func(r resend){
 		"not in a path that only begins alike": func(r resend) {
 			first, _ := r.send()
 			r.edit("revoke", first.Delivery, "--to", "bob")
@@ -177,7 +177,7 @@ func TestWhoCountsAsRevoked(t *testing.T) {
 			ct.Receive(r, c.User("carol"), again.Delivery, r.want)
 			r.wantState(first, "uploading")
 		},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })
 	}
 }

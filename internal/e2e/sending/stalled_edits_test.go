@@ -49,7 +49,7 @@ func TestARepeatedAddGivesItsLinkItsWholeTime(t *testing.T) {
 func TestAnEditThatTheReleaseOvertakesChangesNothing(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, func(c console.Console) {
 		const expires = 40 * time.Minute // after Bob's lease
-		for name, edit := range map[string][]string{"add": {"add", "--to", "carol"}, "revoke": {"revoke", "--to", "bob"}} {
+		for name, edit := range ct.InOrder(map[string][]string{"add": {"add", "--to", "carol"}, "revoke": {"revoke", "--to", "bob"}}) {
 			for _, end := range []string{"cancel", "expiry"} {
 				c.Case(name+" and "+end, func(c console.Console) {
 					id := c.Send(name+end, 100, "--to bob --expires "+expires.String())
@@ -78,7 +78,7 @@ func TestAnEditThatTheReleaseOvertakesChangesNothing(t *testing.T) {
 // One node has voted for the edit, and is then cut off from its peers until the edit's write has reached it.
 func TestANodeThatHasMissedTheEndStoresNoLateEdit(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, func(c console.Console) {
-		for verb, to := range map[string]string{"add": "--to bob", "revoke": "--to bob --to carol"} {
+		for verb, to := range ct.InOrder(map[string]string{"add": "--to bob", "revoke": "--to bob --to carol"}) {
 			c.Case(verb, func(c console.Console) {
 				id := c.Send(verb, 100, to)
 				c.Receives("bob", id, verb)

@@ -63,7 +63,7 @@ func TestACorrectionInheritsTheLongerOfTheOriginalAndThePresentTerms(t *testing.
 func TestACorrectionInheritsTheWholePeriodOfAnExpiryThatWasRestated(t *testing.T) {
 	ct.Quick(t)
 	console.Play(t, sixUsers, func(c console.Console) {
-		for restated, want := range map[string]time.Duration{"59m": time.Hour, "58m": 58 * time.Minute} {
+		for restated, want := range ct.InOrder(map[string]time.Duration{"59m": time.Hour, "58m": 58 * time.Minute}) {
 			v1 := sendFresh(c, restated, "--to bob --expires 10m").id
 			c.Do("alice expire", v1, "--expires 1h")
 			time.Sleep(time.Minute)

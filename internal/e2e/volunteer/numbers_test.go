@@ -17,7 +17,7 @@ import (
 func TestCopiesOfAFolderGoOnWithEachOthersNumbers(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
 		allowGuild(c, "./guild", 1, "--count 2000")
-		for dir, restored := range map[string]string{"$net": "./root-again", "./guild": "./guild-again"} {
+		for dir, restored := range ct.InOrder(map[string]string{"$net": "./root-again", "./guild": "./guild-again"}) {
 			given := 0
 			c.Do("operator network backup --dir", dir, "--out", restored+".backup")
 			c.Do("operator network restore --dir", restored, "--from", restored+".backup")
