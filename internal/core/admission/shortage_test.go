@@ -2,11 +2,13 @@ package admission_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -63,6 +65,38 @@ func TestAShortageLeavesMostOfTheDisksUsedAndATenthFree(t *testing.T) {
 		}
 		if fill := float64(promised) * float64(copies) / float64(3*lots) / space; fill < 0.79 || fill > 0.9 && copies > 2*lots {
 			t.Fatalf("%d lots get %d copies, which fill %.2f of the disks", lots, copies, fill)
+		}
+	})
+}
+
+// Thirteen relays of 30 MB have the bytes for 189 lots of just over 2 MB, but each takes only 14.
+func TestRoomIsMissingOnceWholeLotsDoNotFit(t *testing.T) {
+	gate := gateWith(offer(1, 31e6), offer(2, 31e6), offer(3, 31e6))
+	for count, short := range map[int]bool{13: true, 14: false} {
+		r := roster.New(relays(slices.Repeat([]int64{30e6}, count)...))
+		if room := admission.RoomOn(r, gate.PromisedOn(r)); gate.Promised() > room.Space || (room.Missing > 0) != short {
+			t.Errorf("%d bytes on %d relays: %+v", gate.Promised(), count, room)
+		}
+	}
+}
+
+// The lots are laid on the disks first, and each disk then gets an end of any length.
+func TestTheEndsOfDisksAreNoShortageWhileAllLotsFit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		gate, disks := gateWith(), make([]int64, rapid.IntRange(3, 40).Draw(t, "relays"))
+		for n, bytes := range rapid.SliceOfN(rapid.Int64Range(1, 100e6), 1, 4).Draw(t, "packages") {
+			o := offer(n, bytes)
+			gate.HandedOff(o, start)
+			for lot := range o.Geometry.Lots() * o.Copies {
+				pieces := int64(o.Geometry.LotRows(lot/o.Copies)) * int64(o.Geometry.PieceBytes+geometry.Align)
+				disks[rapid.IntRange(0, len(disks)-1).Draw(t, "holder")] += geometry.Align + pieces
+			}
+		}
+		for i := range disks {
+			disks[i] += rapid.Int64Range(0, 3e6).Draw(t, "end")
+		}
+		if taken := gate.PromisedOn(roster.New(relays(disks...))); taken != gate.Promised() {
+			t.Fatalf("%d bytes are said to take %d", gate.Promised(), taken)
 		}
 	})
 }

@@ -1,8 +1,10 @@
 package recordnode
 
-// promised returns the bytes that handed-off deliveries take on relays.
-func (n *node) promised() int64 {
+import "baton/internal/core/roster"
+
+// promised returns the bytes that handed-off deliveries take on those relays.
+func (n *node) promised(relays *roster.Roster) int64 {
 	n.live.mu.Lock()
 	defer n.live.mu.Unlock()
-	return n.live.gate.Promised()
+	return n.live.gate.PromisedOn(relays)
 }

@@ -16,7 +16,7 @@ const sweepEvery = 500 * time.Millisecond
 func (s *Service) sweepLoop(ctx context.Context) {
 	for pause := sweepEvery; wait.Sleep(ctx, pause) == nil; pause = s.sweep(pause) {
 		if s.config.Promised != nil {
-			s.promised.Store(s.config.Promised())
+			s.promised.Store(s.config.Promised(s.Roster()))
 		}
 	}
 }
