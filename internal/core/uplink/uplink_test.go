@@ -76,3 +76,27 @@ func TestAMeasuredLineIsTestedEverMoreRarely(t *testing.T) {
 		t.Error("faster traffic must bring a test, and no sooner than after an hour")
 	}
 }
+
+func TestADeclaredSpeedThatIsNeverReachedIsTestedDaily(t *testing.T) {
+	busy := Traffic{For: time.Hour, Moved: 1e9, Best: 40 * mbit, Volunteers: 16}
+	for _, c := range []struct {
+		name   string
+		record Record
+		change func(*Traffic)
+		want   bool
+	}{
+		{"no queue shows", Record{}, func(*Traffic) {}, true},
+		{"it has just started", Record{}, func(l *Traffic) { l.For -= time.Minute }, false},
+		{"it has moved little", Record{}, func(l *Traffic) { l.Moved-- }, false},
+		{"it has reached its speed", Record{}, func(l *Traffic) { l.Best = 64 * mbit }, false},
+		{"it has few peers", Record{}, func(l *Traffic) { l.Volunteers-- }, false},
+		{"a test of yesterday confirmed it", tested(78), func(*Traffic) {}, true},
+		{"a test of today confirmed it", tested(78, 78), func(*Traffic) {}, false},
+	} {
+		lately := busy
+		c.change(&lately)
+		if got := c.record.Due(start.Add(24*time.Hour), 80*mbit, 0, lately); got != c.want {
+			t.Errorf("%s: a test is due: %v", c.name, got)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/memnet"
 )
 
@@ -82,5 +83,20 @@ func TestOnlyAFullLineLowersADeclaredUplink(t *testing.T) {
 		awaitUplink(c, relay, 1, 2)
 		c.Says(c.Do("operator relay status --dir", relay.Dir), "80 Mbit/s declared, ")
 		c.Says(c.Try(relay.Name, "doctor --dir", relay.Dir).Stdout, "correct it with `baton relay set --uplink")
+	})
+}
+
+// The relay only receives, so no witness meets a queue on its way out.
+func TestADeclaredUplinkThatShowsNoQueueIsTestedAfterAnHour(t *testing.T) {
+	long.Only(t)
+	console.Play(t, cluster.Options{Relays: 16, Users: []string{"alice", "bob"}}, func(c console.Console) {
+		relay := c.Relays()[0]
+		relay.Host.SetLine(lineOf(40, 500))
+		c.Set(relay, "--uplink 80Mbit")
+		began := time.Now()
+		c.Send("film", 1e9, "--to bob --copies 1 --volunteers", ct.Volunteers(c, 0))
+		time.Sleep(58*time.Minute - time.Since(began))
+		console.Equal(c, "the uplink within the first hour", listedUplink(c, relay), 80)
+		awaitUplink(c, relay, 36, 44)
 	})
 }

@@ -85,3 +85,16 @@ func TestCrowdsDuringDoubledChurnLoseNothing(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// Every relay declares twice its speed, and no router shows a queue. If none tests its line, a stripe lacks 8 lots in the
+// thirteenth hour, and four deliveries are lost by the twenty-first.
+func TestOverstatedLinesAreMeasuredAndLoseNothingAtDoubledChurn(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	s := Peak(200)
+	s.Seed, s.Deliveries, s.Largest, s.Coarse, s.Tick, s.Keepers, s.StandIn = 6371, 38, 0, 32, 2*time.Minute, 1, true
+	s.History, s.DoublesAt, s.Duration, s.Overstated = 30*day, 2*time.Hour, 13*time.Hour, 2
+	if r := run(t, s); r.Lost > 0 || r.MostLost > 4 {
+		t.Error(r)
+	}
+}

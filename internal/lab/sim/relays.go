@@ -39,6 +39,10 @@ type relay struct {
 	withdrawn int64         // bytes that it is about to delete
 	shift     *shift        // nil if it has no limits
 	accounts
+
+	joined time.Duration
+	moved  int64 // bytes, in and out, while its line is untested
+	tested bool
 }
 
 // A fleet is all relays that ever joined.
@@ -75,7 +79,7 @@ func newFleet(s *Scenario, silence time.Duration, rng *rand.Rand) *fleet {
 
 func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
-	r := relay{accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
+	r := relay{joined: f.at, accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
 		Volunteer: f.drawVolunteer(index), Region: f.drawRegion(),
 		Capacity: class.Disk, Free: class.Disk, Uplink: class.Bandwidth,
 	}}

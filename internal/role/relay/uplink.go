@@ -24,9 +24,14 @@ func (r *relay) measureUplink(ctx context.Context) error {
 	}
 	retries := wait.Backoff{First: uplinkStep, Longest: time.Hour}
 	rates, sent, at := make([]int64, uplinkSteps), r.line.Sent(), time.Now()
+	since, movedBefore, best := at, sent+r.line.Received(), int64(0)
 	for pause := uplinkStep + rand.N(uplinkStep); wait.Sleep(ctx, pause) == nil; sent, at = r.line.Sent(), time.Now() {
 		rates, pause = append(rates[1:], int64(float64(r.line.Sent()-sent)/time.Since(at).Seconds())), uplinkStep
-		record, lately := settings.Measured(), uplink.Traffic{Carried: slices.Max(rates), Queued: r.queued.Load()}
+		best = max(best, slices.Max(rates))
+		record, lately := settings.Measured(), uplink.Traffic{
+			Carried: slices.Max(rates), Queued: r.queued.Load(), Volunteers: len(r.follower.Roster().Volunteers().Keys),
+			For: wait.Since(since), Moved: r.line.Sent() + r.line.Received() - movedBefore, Best: best,
+		}
 		if !record.Due(time.Now(), settings.Uplink, settings.UploadLimit, lately) || r.drain.active() {
 			continue
 		}
@@ -36,6 +41,7 @@ func (r *relay) measureUplink(ctx context.Context) error {
 			continue
 		}
 		retries.Reset()
+		since, movedBefore, best = time.Now(), r.line.Sent()+r.line.Received(), 0
 		before := settings.Rate()
 		if err := r.node.KeepMeasured(record.With(uplink.Test{At: time.Now(), Rate: rate})); err != nil {
 			r.log.Warn("could not save the uplink's speed", "err", err)
