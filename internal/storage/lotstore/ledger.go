@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/system/buffer"
 	"baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 // LedgerFile lists the lots that a relay has signed for. It lies beside the relay's key and not in the store, so
@@ -55,13 +56,15 @@ type lotName struct {
 type ledger struct {
 	fs FS
 
-	turn  sync.Mutex // held while the file is written; guards pages and last
+	turn  wait.Mutex // held while the file is written; guards pages, last and ended
 	pages int64      // in the file, or -1 if it must be written anew
 	last  []byte     // the last of those pages
+	ended uint64     // the number of the last write that succeeded
 
 	mu      sync.Mutex
 	readAt  map[lotName]int64 // of every listed lot
 	unsaved map[lotName]int64
+	begun   uint64 // the number of the last write that has taken the unsaved changes
 }
 
 // openLedger reads the ledger, and skips pages that fail their checksum. The store then lists their lots again, if
@@ -182,9 +185,16 @@ func (l *ledger) compact() error { return l.write(true) }
 
 // write also writes the file anew if another program has deleted or replaced it.
 func (l *ledger) write(mayCompact bool) error {
+	l.mu.Lock()
+	earlier := l.begun
+	l.mu.Unlock()
 	l.turn.Lock()
 	defer l.turn.Unlock()
+	if l.ended > earlier && !mayCompact { // another write has saved the caller's changes; later ones are their makers' to save
+		return nil
+	}
 	l.mu.Lock()
+	l.begun++
 	anew := l.pages < 0 || mayCompact && l.pages > int64(2*pagesFor(len(l.readAt))+sparePages)
 	var pages []byte
 	if !anew && len(l.unsaved) > 0 {
@@ -196,6 +206,7 @@ func (l *ledger) write(mayCompact bool) error {
 		l.pages = -1 // nobody knows what a failed sync has left
 		return fmt.Errorf("%w can't be saved: %w", ErrLedger, err)
 	}
+	l.ended = l.begun
 	return nil
 }
 

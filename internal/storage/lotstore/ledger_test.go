@@ -186,6 +186,34 @@ func TestSigningsShareAppendsAndTheLedgerStaysSmall(t *testing.T) {
 	}
 }
 
+func TestASteadyStreamOfSigningsSharesSyncsToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const signers, lotsEach, syncTime = 16, 5, time.Second
+		w, identity := lotkit.NewWorld(24, 1), lotkit.NewDisk()
+		s := openBeside(t, w, lotkit.NewDisk(), identity, 1<<30)
+		identity.Before(func(op lotkit.Op, _ string) error {
+			if op == lotkit.Sync {
+				time.Sleep(syncTime)
+			}
+			return nil
+		})
+		var uploads sync.WaitGroup
+		for range signers {
+			d := w.NewDelivery(lotkit.Shape(lotsEach-1, 1, 1, 4096), 1)
+			uploads.Go(func() {
+				for lot := range lotsEach {
+					began := time.Now()
+					// It waits for the sync that is under way, for its own, and for one more if it is passed on its way into the queue.
+					if err := upload(t, s, d, lot); err != nil || time.Since(began) > 3*syncTime {
+						t.Errorf("a lot takes %s, and ends with %v", time.Since(began), err)
+					}
+				}
+			})
+		}
+		uploads.Wait()
+	})
+}
+
 func TestTheAgeOfAFullReadOutlastsARestartAndOnlyRunningTimeIsOverdue(t *testing.T) {
 	w, disk, identity := lotkit.NewWorld(25, 1), lotkit.NewDisk(), lotkit.NewDisk()
 	d := w.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1)
