@@ -89,6 +89,11 @@ func QueryStatus(ctx context.Context, node *nodedir.Node) (Status, error) {
 func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
 	for call, saved := wire.Drain, false; ; {
 		status, err := operate(ctx, node, call)
+		if err != nil {
+			if end, ended := LastDrain(node); ended { // between two calls
+				status, err = end.Status, nil
+			}
+		}
 		if saved && !status.Drained && !toldToDrain(node) {
 			return errDrainCancelled
 		} else if err != nil {
