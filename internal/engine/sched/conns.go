@@ -77,7 +77,8 @@ func (s *Scheduler) watchRouter() {
 	}
 	open := len(s.flows) - len(s.dialling)
 	least := max(open*2/3, tuning.CallConns)
-	if open < 2*tuning.CallConns || len(s.dialling) <= least {
+	standsStill := len(s.active) > 0 && s.line.owed == 0
+	if open < 2*tuning.CallConns || len(s.dialling) <= least && !standsStill {
 		return
 	}
 	shutOut, timeout := map[*peer]bool{}, 2*tuning.AnswerTimeout+s.backlog()
@@ -91,6 +92,9 @@ func (s *Scheduler) watchRouter() {
 		}
 	}
 	if len(shutOut) <= least {
+		if standsStill && len(shutOut) > 0 {
+			s.yieldTo(shutOut)
+		}
 		return
 	}
 	for _, p := range s.peerList {
@@ -99,6 +103,23 @@ func (s *Scheduler) watchRouter() {
 		}
 	}
 	s.narrow(open - tuning.CallConns)
+}
+
+// yieldTo closes the idle flows, and dials some peers anew. Their dials are too few to tell a full router from dead
+// peers, but all work waits for them.
+func (s *Scheduler) yieldTo(shutOut map[*peer]bool) {
+	flows := len(s.flows)
+	for s.closeIdle(func(*flow) bool { return true }) {
+	}
+	if len(s.flows) == flows {
+		return
+	}
+	for _, f := range slices.Clone(s.dialling) {
+		if shutOut[f.peer] {
+			s.close(f)
+			s.dial(f.peer)
+		}
+	}
 }
 
 // hearAnyone pings one peer with an open connection, unless such a peer owes an answer already. Once the open ones
