@@ -22,13 +22,14 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/remote/announce"
 	"baton/internal/remote/lookup"
 	"baton/internal/role/keeper"
 	"baton/internal/storage/nodedir"
 )
 
-// A testNet is real keepers and announcers on loopback, beside holders that only
+// A testNet is real keepers and announcers, beside holders that only
 // claim lots. Its roster changes only when a test says so.
 type testNet struct {
 	t       *testing.T
@@ -67,9 +68,20 @@ type holding struct {
 	record custody.Record
 }
 
-func newTestNet(t *testing.T, relays int) *testNet { return newScaledNet(t, relays, 60) }
+// inFakeTime runs test beside others, on a network for which no time passes while the machine stalls.
+func inFakeTime(t *testing.T, relays int, test func(*testing.T, *testNet)) {
+	t.Parallel()
+	memnet.InFakeTime(t, func(t *testing.T) {
+		test(t, startNet(t, relays, 60, func() string { return memnet.NewHost().Addr(0) }))
+	})
+}
 
-func newScaledNet(t *testing.T, relays, timeScale int) *testNet {
+// newTestNet is on loopback, where another test may take the port of a node that is stopped.
+func newTestNet(t *testing.T, relays, timeScale int) *testNet {
+	return startNet(t, relays, timeScale, func() string { return "127.0.0.1:0" })
+}
+
+func startNet(t *testing.T, relays, timeScale int, newAddr func() string) *testNet {
 	n := &testNet{t: t, sender: identity.NewKey(), nodes: map[identity.ID]*node{}}
 	n.net = &network.Network{ID: identity.NewKey().ID(), Timers: network.DefaultTimers(timeScale)}
 	n.net.Timers.Audit = 1000 * time.Hour // the holders have no data to prove
@@ -79,7 +91,7 @@ func newScaledNet(t *testing.T, relays, timeScale int) *testNet {
 	var listed []roster.Relay
 	for i := range relays {
 		r := &node{key: identity.NewKey(), held: map[delivery.ID]holding{}, releases: map[delivery.ID]statement.Release{}}
-		r.Relay = roster.Relay{ID: r.key.ID(), Volunteer: fmt.Sprint(i), Addr: "127.0.0.1:0"}
+		r.Relay = roster.Relay{ID: r.key.ID(), Volunteer: fmt.Sprint(i), Addr: newAddr()}
 		rand.Read(r.Serial[:])
 		n.start(r)
 		n.nodes[r.ID], listed = r, append(listed, r.Relay)

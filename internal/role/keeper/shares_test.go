@@ -12,7 +12,7 @@ import (
 func TestOneSendersDeliveriesLeaveAKeeperRoomForOthers(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	n := newScaledNet(t, 4, 1) // no duty expires meanwhile
+	n := newTestNet(t, 4, 1) // no duty expires meanwhile
 	k := n.ranked(n.admit())[0]
 	publisher := func() func() error {
 		n.sender = identity.NewKey()

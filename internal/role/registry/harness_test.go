@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/remote/follow"
 	"baton/internal/role/registry"
 	"baton/internal/storage/nodedir"
@@ -23,7 +24,7 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// A world is five registries and some followers, on real sockets in one process.
+// A world is five registries and some followers in one process.
 type world struct {
 	t         *testing.T
 	key       *identity.Key
@@ -33,6 +34,7 @@ type world struct {
 	spent     sync.Map     // a serial, and the first relay that showed it
 	source    atomic.Value // if set, the IP address from which record nodes see every call come
 	boots     byte
+	newAddr   func() string
 }
 
 type recordNode struct {
@@ -113,12 +115,23 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// newWorld is on real sockets.
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	w := &world{t: t, key: identity.NewKey()}
+	return startWorld(t, func() string { return "127.0.0.1:0" })
+}
+
+// inFakeTime runs test beside others, in a world for which no time passes while the disk or the machine stalls.
+func inFakeTime(t *testing.T, test func(*testing.T, *world)) {
+	t.Parallel()
+	memnet.InFakeTime(t, func(t *testing.T) { test(t, startWorld(t, func() string { return memnet.NewHost().Addr(0) })) })
+}
+
+func startWorld(t *testing.T, newAddr func() string) *world {
+	w := &world{t: t, key: identity.NewKey(), newAddr: newAddr}
 	w.net = &network.Network{ID: w.key.ID(), Faulty: 1, Private: true, TimeScale: 60, Timers: network.DefaultTimers(60)}
 	for range 5 {
-		r := &recordNode{port: listen(t, "127.0.0.1:0")}
+		r := &recordNode{port: listen(t, newAddr())}
 		r.node = &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: identity.NewKey(), Listen: r.port.Addr().String()}
 		check(t, nodedir.Init(r.node))
 		r.node.Network = w.net
@@ -213,7 +226,7 @@ func (w *world) start(r *relayNode) *relayNode {
 // relays starts n relays, and waits until each has all in its roster.
 func (w *world) relays(n byte) (relays []*relayNode) {
 	for i := range n {
-		relays = append(relays, w.start(w.newRelay(w.invite(i), "127.0.0.1:0")))
+		relays = append(relays, w.start(w.newRelay(w.invite(i), w.newAddr())))
 	}
 	for _, r := range relays {
 		w.await("a full roster", func() bool { return len(r.Roster().Relays()) == int(n) && r.Fresh() })

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/holder"
 	"baton/internal/role/relay"
 	"baton/internal/storage/lotstore"
@@ -47,6 +48,12 @@ func newSqueeze(t *testing.T, lots int, patience time.Duration) *squeeze {
 	s.lone = roomFor(2)
 	s.needy.store(0, s.lone)
 	s.needy.store(1, s.lone)
+	for _, n := range s.full {
+		eventually(t, "a full relay has heard of the last one", func() bool {
+			_, listed := follow.Saved(n.Node).Get(s.lone.ID)
+			return listed
+		})
+	}
 	return s
 }
 
