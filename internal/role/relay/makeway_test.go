@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"baton/internal/core/repair"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
-	"baton/internal/remote/follow"
 	"baton/internal/remote/holder"
 	"baton/internal/role/relay"
 	"baton/internal/storage/lotstore"
@@ -41,19 +41,25 @@ func newSqueeze(t *testing.T, lots int, patience time.Duration) *squeeze {
 			r.Capacity = lotstore.FileBytes(s.rich.Admitted, 0) * int64(2*lots+1) / 2
 		})
 	}
-	s.full = []*node{roomFor(lots), roomFor(lots), roomFor(lots)}
+	s.lone, s.full = roomFor(2), []*node{roomFor(lots), roomFor(lots), roomFor(lots)}
+	for _, n := range s.full {
+		eventually(t, "the lone relay may ask for room", func() bool {
+			_, err := transport.Do(t.Context(), s.client(s.lone.Key), n.Peer, wire.AskForRoom, wire.RepairRequest{Grant: s.needy.Grant})
+			return err == nil
+		})
+	}
+	// All room is reserved before the first lot is signed for, or repair might take some.
+	check(t, errors.Join(s.needy.hold(s.lone, 0), s.needy.hold(s.lone, 1)))
+	for _, n := range s.full {
+		for lot := range lots {
+			check(t, s.rich.hold(n, lot, s.full...))
+		}
+	}
 	for lot := range lots {
 		s.rich.store(lot, s.full...)
 	}
-	s.lone = roomFor(2)
 	s.needy.store(0, s.lone)
 	s.needy.store(1, s.lone)
-	for _, n := range s.full {
-		eventually(t, "a full relay has heard of the last one", func() bool {
-			_, listed := follow.Saved(n.Node).Get(s.lone.ID)
-			return listed
-		})
-	}
 	return s
 }
 
