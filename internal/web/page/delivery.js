@@ -40,6 +40,7 @@ export function deliveryView(signal, id, box) {
   const edit = changes(id, (d, warnings) => {
     fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
+    refresh(); // which drops an answer that is under way, since that may be from before the edit
     if (warnings.length > 0) warned.scrollIntoView({ block: "center" });
   });
   const recipients = recipientsCard(edit), evidence = evidenceCard(id), past = historyCard(signal, id);
