@@ -50,7 +50,11 @@ func openBrowser(t testing.TB) *tab {
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stopBrowser)
 	ctx, _ = chromedp.NewContext(ctx)
-	t.Cleanup(func() { _ = chromedp.Cancel(ctx) }) // a browser that is killed leaves files behind
+	t.Cleanup(func() { // a browser that is killed leaves files behind, so only one that does not close is
+		closing, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		_ = chromedp.Cancel(closing)
+	})
 	b.ctx = ctx
 	ct.Check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 860)))
 	ct.Must(chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)
@@ -73,20 +77,38 @@ func eval[T any](b *tab, script string) T {
 
 func (b *tab) text() string { return eval[string](b, "document.body.innerText") }
 
-// open loads a page afresh, and has it note its errors and breaches of its policy.
+// open loads a page afresh. It has the page note its errors and breaches of its policy, and count the requests
+// that [tab.catchUp] waits for.
 func (b *tab) open(url string) {
 	b.t.Helper()
 	b.do("open", chromedp.Navigate("about:blank"), chromedp.Navigate(url))
 	eval[bool](b, `window.faults = [];
 		for (const name of ["error", "unhandledrejection", "securitypolicyviolation"])
 			addEventListener(name, (e) => faults.push(String(e.message ?? e.reason ?? e.violatedDirective)));
+		window.unanswered = 0;
+		window.fetch = ((real) => (to, how) => {
+			const made = real(to, how);
+			if (/^.api.(me|contacts|folder|preview|transfers\/)/.test(to)) {
+				unanswered++;
+				made.then((answer) => answer.clone().text()).catch(() => {}).then(() => unanswered--);
+			}
+			return made;
+		})(fetch);
 		true`)
 }
 
-// until waits for a script to be true.
+// catchUp waits until the page has changed its view, has the answers to its questions about this computer, and shows
+// the transfers as they are. It does not wait for what the network has to answer, which a test may hold up.
+func (b *tab) catchUp() {
+	b.t.Helper()
+	b.until(`location.protocol === "file:" || Promise.all([import("/api.js"), import("/board.js")]).then(async ([{ get }, { board }]) =>
+		!window.unanswered && (await get("transfers")).version <= board.version && !window.unanswered)`)
+}
+
+// until waits for a script, or its promise, to be true.
 func (b *tab) until(script string) {
 	b.t.Helper()
-	for began := time.Now(); !eval[bool](b, "Boolean("+script+")"); time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); !eval[bool](b, "Promise.resolve("+script+").then(Boolean)"); time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > stepTimeout {
 			b.t.Fatalf("never true: %s\nthe page says:\n%s", script, b.text())
 		}
@@ -94,6 +116,13 @@ func (b *tab) until(script string) {
 	if faults := eval[[]string](b, "window.faults ?? []"); len(faults) > 0 {
 		b.t.Fatalf("the page had faults: %q", faults)
 	}
+}
+
+// on waits for an element, and returns what a function's body makes of it as el. The page can't change between the two.
+func on[T any](b *tab, element, script string) T {
+	b.t.Helper()
+	b.until(`((el) => el && ((window.result = (() => { ` + script + ` })()), true))(` + element + `)`)
+	return eval[T](b, "result")
 }
 
 func quote(text string) string {
@@ -139,6 +168,7 @@ func (b *tab) confirm(label string) {
 	eval[bool](b, `Boolean(window.asked = [...document.querySelectorAll("dialog[open]")].at(-1))`)
 	b.click(label)
 	b.until("!asked.open")
+	b.catchUp()
 }
 
 // find is a script for the first shown control, in the top dialog if there is one.
@@ -152,13 +182,13 @@ func (b *tab) click(label string) (at [2]float64) {
 	control := find("button, a, summary, [type=checkbox]", "!el.disabled && [el.ariaLabel, el.dataset.name, el.textContent.trim()].includes("+quote(label)+")")
 	// The layout may shift while parts of the page load, so a click that missed is made again.
 	for hit := false; !hit; hit = eval[bool](b, "window.hit") {
-		b.until(control)
-		at = eval[[2]float64](b, `{ const el = `+control+`; el.scrollIntoView({block: "nearest"}); window.hit = false;
+		at = on[[2]float64](b, control, `el.scrollIntoView({block: "nearest"}); window.hit = false;
 			removeEventListener("click", window.guard, true); // a miss may have made no click at all
 			addEventListener("click", window.guard = (e) => { if (!(hit = el.contains(e.target))) { e.preventDefault(); e.stopPropagation(); } }, {capture: true, once: true});
-			const r = el.getBoundingClientRect(); [r.x + r.width/2, r.y + r.height/2] }`)
+			const r = el.getBoundingClientRect(); return [r.x + r.width/2, r.y + r.height/2]`)
 		b.do("click "+label, chromedp.MouseClickXY(at[0], at[1]))
 	}
+	b.catchUp()
 	return at
 }
 
@@ -170,27 +200,23 @@ func field(name string) string {
 // that begins so, without keys: after a pause of a second, the browser would take the next for a new beginning.
 func (b *tab) fill(name, text string) {
 	b.t.Helper()
-	b.until(field(name))
-	if eval[bool](b, field(name)+` instanceof HTMLSelectElement`) {
-		eval[bool](b, `{ const el = `+field(name)+`; el.focus(); [...el.options].find((o) => !o.matches(":disabled") && !el.matches(":disabled") && o.text.startsWith(`+quote(text)+`)).selected = true;
-			["input", "change"].every((type) => el.dispatchEvent(new Event(type, {bubbles: true}))) }`)
+	if on[bool](b, field(name), `el.focus(); el.select?.(); return el instanceof HTMLSelectElement`) {
+		on[bool](b, field(name), `[...el.options].find((o) => !o.matches(":disabled") && !el.matches(":disabled") && o.text.startsWith(`+quote(text)+`)).selected = true;
+			return ["input", "change"].every((type) => el.dispatchEvent(new Event(type, {bubbles: true})))`)
 		return
 	}
-	eval[bool](b, `{ const el = `+field(name)+`; el.focus(); el.select?.(); true }`)
 	b.do("type "+name, chromedp.KeyEvent(strings.ReplaceAll(cmp.Or(text, kb.Backspace), "\n", "\r")))
 }
 
 // paste is [tab.fill] in one stroke.
 func (b *tab) paste(name, text string) {
 	b.t.Helper()
-	b.until(field(name))
-	eval[bool](b, `{ const el = `+field(name)+`; el.focus(); el.select(); document.execCommand("insertText", false, `+quote(text)+`) }`)
+	on[bool](b, field(name), `el.focus(); el.select(); return document.execCommand("insertText", false, `+quote(text)+`)`)
 }
 
 func (b *tab) value(name string) string {
 	b.t.Helper()
-	b.until(field(name))
-	return eval[string](b, field(name)+".value")
+	return on[string](b, field(name), "return el.value")
 }
 
 // download clicks, and returns the path of the file that arrives.

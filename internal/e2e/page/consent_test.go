@@ -73,6 +73,13 @@ func (m mishaps) liftLimit() {
 	m.confirm("Change")
 }
 
+// holdBack slows bob's downloads until letGo. Unlike a row's own limit, that one is lifted without a new run.
+func (m mishaps) holdBack() (letGo func()) {
+	bob := ct.Client(m.t, m.bob)
+	ct.Check(m.t, bob.SetQueueLimit(50e3))
+	return func() { ct.Check(m.t, bob.SetQueueLimit(0)) }
+}
+
 func TestThePageReplacesOnlyWhatItHasNamed(t *testing.T) {
 	onThePage(t, "bob", map[string]func(mishaps){
 		"an edit that keeps its size": func(m mishaps) {

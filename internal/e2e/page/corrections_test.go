@@ -43,7 +43,7 @@ func (m corrector) correct(choose func()) (got cluster.Transfer) {
 
 // confirmForm sends the form of a new version once it has counted the files, shows that delivery, and checks it.
 func (m corrector) confirmForm(choose func(), check func(next string)) {
-	m.seeIn(".tally", " file")
+	m.awaitTally()
 	choose()
 	done, before := m.transfers(), ct.Must(m.alice.Sent(m.t.Context()))(m.t)
 	m.click("Send")
@@ -55,6 +55,12 @@ func (m corrector) confirmForm(choose func(), check func(next string)) {
 	ct.Check(m.t, ct.Want("the new deliveries", len(sent), 1))
 	m.visit("sent", sent[0].Delivery)
 	check(sent[0].Delivery)
+}
+
+// awaitTally waits until the form has counted its files, and so shows its warnings.
+func (b *tab) awaitTally() {
+	b.t.Helper()
+	b.until(`/^\d+ file/.test(document.querySelector(".tally")?.innerText)`)
 }
 
 func (b *tab) ticked() string {

@@ -2,7 +2,6 @@ package page
 
 import (
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -17,7 +16,7 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 	for _, relay := range c.Relays() {
 		ct.Check(t, relay.Kill())
 	}
-	ct.Eventually(t, time.Minute, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		held, _ := c.User("bob").Custody(t.Context(), id)
 		return ct.Want("lots with a holder", held.Lots > 0 && len(held.Holders) == 0, true)
 	})
@@ -48,7 +47,7 @@ func TestADownloadWaitsForHoldersThatCannotGiveItsTitle(t *testing.T) {
 	for _, relay := range m.c.Relays() {
 		ct.Check(t, relay.Resume())
 	}
-	ct.Eventually(t, time.Minute, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("bob", ct.Must(m.alice.Status(t.Context(), id))(t).Of(m.bob), "complete")
 	})
 }

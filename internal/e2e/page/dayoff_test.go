@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -68,7 +67,7 @@ func (d *dayOff) onThePage() deskWork {
 			b.click("Sent")
 			b.click("Feature")
 			b.click("Send a new version")
-			b.seeIn(".tally", " file")
+			b.awaitTally()
 			b.fill("title", "Corrected")
 			b.click("Send")
 			b.see("It is safe to go offline")
@@ -108,7 +107,7 @@ func (d *dayOff) columns(table string, names ...string) (picked []string) {
 func (d *dayOff) overdueMail() (subject string) {
 	server, password := mailtest.Start(d.t, nil, false), filepath.Join(d.t.TempDir(), "password")
 	ct.Check(d.t, os.WriteFile(password, []byte(mailtest.Password), 0o600))
-	ct.Eventually(d.t, time.Minute, func() error {
+	ct.Eventually(d.t, stepTimeout, func() error {
 		d.run("dora", "watch", "--sent", "--once", "--overdue", "1s", "--mail", "desk@example.org", "--mail-events", "overdue",
 			"--smtp", "smtp://"+mailtest.User+"@"+server.Addr, "--smtp-password-file", password)
 		for _, mail := range server.Take() {

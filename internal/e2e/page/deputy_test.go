@@ -46,7 +46,7 @@ func TestADeputyIsNamedWorksAndIsRemovedOnThePage(t *testing.T) {
 	begun := wire.VoteRequest{Delivery: ct.Must(delivery.ParseID(id))(t)}
 	begun.Proposals = []signed.Message{dora.Sign(statement.Amendment{Delivery: begun.Delivery, Seq: 20, Expires: new(time.Hour)})}
 	for _, node := range dora.Network.Records {
-		ct.Eventually(t, time.Minute, func() error { // only a quorum is sure to have her appointment
+		ct.Eventually(t, stepTimeout, func() error { // only a quorum is sure to have her appointment
 			_, err := front.Ask(t.Context(), dora, node, wire.RecordVote, begun)
 			return err
 		})

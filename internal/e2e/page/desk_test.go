@@ -75,7 +75,7 @@ func (d *desk) fillForm() {
 	d.click("bob")
 	d.do("press Enter on the tick box", chromedp.KeyEvent("\r"))
 	d.fill("links", "North Post\n"+markup)
-	for team, members := range map[string][2]string{"Sound House": {"carol", "dave"}, "Late House": {"erin", "frank"}} {
+	for team, members := range ct.InOrder(map[string][2]string{"Sound House": {"carol", "dave"}, "Late House": {"erin", "frank"}}) {
 		d.click("Add a team")
 		d.fill("team", team)
 		d.click(members[0])

@@ -32,6 +32,7 @@ func TestResumeMakesTheCopiesOfASendThatWasNeverSafe(t *testing.T) {
 	u := newUpload(t)
 	begun := u.stopMidway()
 	u.resumeBlind(func() {
+		u.syncList() // so that no file of the home is being replaced
 		twin := &cluster.User{Binary: u.alice.Binary, Home: filepath.Join(t.TempDir(), "home")}
 		ct.Check(t, os.CopyFS(twin.Home, os.DirFS(u.alice.Home)))
 		ct.Check(t, ct.Want("the twin's delivery", ct.Must(twin.Send(t.Context(), u.source, "bob"))(t).Delivery, begun))
@@ -39,7 +40,7 @@ func TestResumeMakesTheCopiesOfASendThatWasNeverSafe(t *testing.T) {
 			ct.Check(t, relay.Kill())
 		}
 		// The list closes rows that need no more.
-		eval[bool](u.tab, `import("/api.js").then(({ get, post }) => post("transfers/1/limit").then(() => get("deliveries"))).then(Boolean)`)
+		eval[bool](u.tab, `import("/api.js").then(({ get }) => get("deliveries")).then(Boolean)`)
 	})
 	u.until(`document.querySelector(".transfer[data-state=done], .transfer .notice") !== null`)
 	u.lack("safe to go offline")
@@ -62,7 +63,7 @@ func TestMembersWhoAreEditedOutOfATeamCanBeEditedBackIn(t *testing.T) {
 	others := []*cluster.User{u.network.User("carol"), u.network.User("dave")}
 	u.click("New delivery")
 	u.paste("File or folder to send", u.source)
-	u.fill("limit", "200kB")
+	u.fill("limit", "100kB")
 	team("bob", "carol", "dave")
 	u.click("Send")
 	u.until(`document.querySelector(".transfer progress")?.value > 0`)

@@ -135,8 +135,7 @@ func TestTheSameFilesWithOtherTermsLeaveTheFirstDelivery(t *testing.T) {
 	u.count(".transfer[data-state=done]", 2)
 	ct.Check(t, errors.Join(
 		ct.Want("the deliveries", len(ct.Must(u.alice.Sent(t.Context()))(t)), 2),
-		ct.Want("the first has a deadline", first.Expires != "", true),
-		ct.Want("the first one's deadline", ct.Must(u.alice.Status(t.Context(), first.Delivery))(t).Expires, first.Expires)))
+		ct.Want("the first one's term", ct.Must(ct.Client(t, u.alice).Status(t.Context(), first.Delivery))(t).ExpiresSeconds, 3*86400)))
 }
 
 func (b *tab) back() { eval[bool](b, "history.back(), true") }

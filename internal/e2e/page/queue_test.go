@@ -2,7 +2,6 @@ package page
 
 import (
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -28,7 +27,7 @@ func TestThePageReordersAWatchsDeliveriesAndLimitsThem(t *testing.T) {
 	master, fix := ct.Must(alice.Send(t.Context(), large, "bob"))(t).Delivery, ct.Must(alice.Send(t.Context(), small, "bob"))(t).Delivery
 	signed := func(id string) {
 		t.Helper()
-		ct.Eventually(t, 2*time.Minute, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			return ct.Want("bob's state", ct.Must(alice.Status(t.Context(), id))(t).Of(bob), "complete")
 		})
 	}

@@ -126,10 +126,12 @@ func TestARecipientIsToldWhereThingsStand(t *testing.T) {
 		"a folder that is deleted during the download": func(m mishaps) {
 			out := filepath.Join(m.t.TempDir(), "new")
 			m.visit("inbox", m.version("", treetest.Files{"reel/a.mov": footage(6, 6e6)}))
-			m.receive("Receive all", out, "500kB")
+			letGo := m.holdBack()
+			m.receive("Receive all", out, "")
 			m.until(`document.querySelector(".transfer progress")?.value > 0`)
 			ct.Check(m.t, os.Rename(out, out+".gone")) // so that no file is made in it while it is deleted
 			ct.Check(m.t, os.RemoveAll(out+".gone"))
+			letGo()
 			m.seeIn(".transfer .problem", "was deleted during the download")
 			m.lack("is kept", "keeps what was done")
 		},

@@ -89,6 +89,9 @@ func TestThePageSaysWhatIsWrongWithAnUploadLink(t *testing.T) {
 			m.see("1 file")
 			m.click("Send the files")
 			m.until(`document.querySelector(".transfer progress")?.value > 0`)
+			ct.Eventually(m.t, stepTimeout, func() error { // bytes may move before the record nodes confirm the offer
+				return ct.Want("the deliveries", len(ct.Must(m.alice.Inbox(m.t.Context()))(m.t)), 1)
+			})
 			m.edit("request", "--revoke", "North")
 			m.seeIn(".transfer", "Ended", "Its link was revoked")
 		},

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -231,9 +230,9 @@ func TestAnUploadIsNotThrownAwayForASendThatIsRefused(t *testing.T) {
 	u.run("send", u.source, "--to", "dave")
 	earlier := u.only().Delivery
 	u.run("revoke", earlier, "--to", "dave")
-	u.begin("500kB")
+	u.begin("200kB")
 	u.until(`document.querySelector(".transfer progress")?.value > 0`)
-	ct.Eventually(t, time.Minute, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		sent := ct.Must(u.alice.Sent(t.Context()))(t)
 		return ct.Want("its recipients are on record", len(sent) == 2 && len(sent[1].Recipients) > 0, true)
 	})
@@ -270,7 +269,7 @@ func TestAnEditOfAnEarlierUploadUndoesNoLaterChange(t *testing.T) {
 	u.click("Edit")
 	u.fill("keep", "Keep for 7 days")
 	u.click("Send")
-	ct.Eventually(t, time.Minute, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		sent := ct.Must(u.alice.Sent(t.Context()))(t)
 		return ct.Want("a second upload is on record", len(sent) == 2 && len(sent[1].Recipients) > 0, true)
 	})

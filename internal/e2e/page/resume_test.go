@@ -3,7 +3,6 @@ package page
 import (
 	"os"
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -37,10 +36,15 @@ func (u upload) begin(limit string) {
 
 // stopMidway leaves an unfinished upload, and returns its delivery.
 func (u upload) stopMidway() string {
-	u.begin("500kB")
+	u.begin("200kB")
+	return u.stopOnceNamed()
+}
+
+// stopOnceNamed stops the only upload when it has begun and its recipients are on record, and returns its delivery.
+func (u upload) stopOnceNamed() string {
 	u.until(`document.querySelector(".transfer progress")?.value > 0`)
 	awaitOnRecord(u.t, u.alice)
-	ct.Eventually(u.t, time.Minute, func() error { return ct.Want("its recipients are on record", len(u.only().Recipients) > 0, true) })
+	ct.Eventually(u.t, stepTimeout, func() error { return ct.Want("its recipients are on record", len(u.only().Recipients) > 0, true) })
 	u.click("Stop")
 	u.see("Stopped")
 	return u.only().Delivery
@@ -49,7 +53,7 @@ func (u upload) stopMidway() string {
 // awaitOnRecord waits for the sender's first delivery, whose bytes may move before the record nodes confirm it.
 func awaitOnRecord(t testing.TB, sender *cluster.User) {
 	t.Helper()
-	ct.Eventually(t, time.Minute, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("the number of deliveries", len(ct.Must(sender.Sent(t.Context()))(t)), 1)
 	})
 }

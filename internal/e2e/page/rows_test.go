@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"baton/internal/lab/cluster"
@@ -103,7 +104,7 @@ func (m mishaps) sendFromPage(title string, choose func()) string {
 	m.fill("title", title)
 	choose()
 	m.click("Send")
-	m.see("It is safe to go offline")
+	m.seeIn(".transfer", strings.TrimSpace(title), "It is safe to go offline")
 	sent := ct.Must(m.alice.Sent(m.t.Context()))(m.t)
 	return sent[len(sent)-1].Delivery
 }
@@ -154,6 +155,24 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 			m.confirm("Issue")
 			m.seeIn(".facts", "0 of 1")
 		},
+		"an answer from before a revocation comes after it": func(m mishaps) {
+			id := m.sendFromPage("Reel 6", func() { m.click("bob") })
+			m.click("Reel 6")
+			m.seeIn("tr", "bob", "Waiting")
+			eval[bool](m.tab, `{ const real = fetch; window.fetch = async (to, how) => {
+				const answer = await real(to, how);
+				if (!to.endsWith("`+id+`") || window.release) return answer;
+				const record = await answer.json();
+				await new Promise((resolve) => (window.release = resolve));
+				return { ok: true, json: () => record };
+			}; true }`)
+			m.until("window.release")
+			m.click("Revoke bob")
+			m.confirm("Revoke")
+			eval[bool](m.tab, "release(), true")
+			m.lack("Awaiting receipts")
+			m.seeIn("tr", "bob", "Revoked")
+		},
 		"a group has one who was revoked alone": func(m mishaps) {
 			id := m.sendFromPage("Reel 5", func() {
 				m.click("bob")
@@ -182,7 +201,7 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 				m.confirm("Remove")
 				m.click("Remove dave")
 				m.confirm("Remove")
-				for name, id := range fresh {
+				for name, id := range ct.InOrder(fresh) {
 					m.fill("name", name)
 					m.paste("id", id)
 					m.click("Add contact")

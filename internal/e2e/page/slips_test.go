@@ -202,10 +202,17 @@ func TestClosingADialogCallsOffItsDownload(t *testing.T) {
 	m.click("Receive")
 	m.confirm("Close")
 	m.until("window.outcome")
+	m.catchUp() // a later request, so that the browser has closed the connection of this one
 	ct.Check(t, errors.Join(m.c.Records()[0].Resume(), ct.Want("how the request has ended", eval[string](m.tab, "outcome"), "AbortError")))
 	ct.Check(t, ct.Want("bob", ct.Must(m.alice.Status(t.Context(), id))(t).Of(m.bob), "waiting"))
 	m.click("Transfers")
 	m.see("No transfers")
+}
+
+// syncList returns once the list of transfers is on disk as the page shows it. It lifts the first row's limit.
+func (b *tab) syncList() {
+	b.t.Helper()
+	eval[bool](b, `import("/api.js").then(({ post }) => post("transfers/1/limit")).then(Boolean)`)
 }
 
 func TestWhatWasInTheWayCanBeReplacedAfterARestart(t *testing.T) {
@@ -218,7 +225,7 @@ func TestWhatWasInTheWayCanBeReplacedAfterARestart(t *testing.T) {
 	m.click("Reel 1")
 	m.receive("Receive all", treetest.Write(t, t.TempDir(), treetest.Files{"reel/cut.edl": "one"}), "")
 	m.see("Replace them")
-	m.until(`import("/api.js").then(({ post }) => post("transfers/1/limit")).then(() => (window.saved = true)) && window.saved`) // which returns once the list is synced
+	m.syncList()
 	ui.Kill()
 	m.open(ct.StartUI(t, m.bob).Link(t))
 	m.click("Transfers")

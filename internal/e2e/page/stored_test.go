@@ -32,8 +32,11 @@ func TestARowThatAnEarlierReleaseEditedKeepsItsUpload(t *testing.T) {
 			u.click("New delivery")
 			u.fill("title", "Reel 1")
 			begun := u.stopMidway()
-			ui.Kill()
 			list := filepath.Join(u.alice.Home, "work/ui/transfers/list.1.json")
+			ct.Eventually(t, stepTimeout, func() error { // the page does not wait for the disk
+				return ct.Want("the stop is saved", bytes.Contains(ct.Must(os.ReadFile(list))(t), []byte(`"state":"stopped"`)), true)
+			})
+			ui.Kill()
 			ct.Check(t, os.WriteFile(list, bytes.ReplaceAll(ct.Must(os.ReadFile(list))(t), []byte("Reel 1"), []byte("Reel 2")), 0o600))
 
 			u.open(ct.StartUI(t, u.alice).Link(t))

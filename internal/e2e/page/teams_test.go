@@ -40,10 +40,7 @@ func TestAnEditRevokesATeamOnlyIfItDropsIt(t *testing.T) {
 			u.addTeam("Lab", "bob", "carol")
 			u.click("dave")
 			u.click("Send")
-			u.until(`document.querySelector(".transfer progress")?.value > 0`)
-			awaitOnRecord(t, u.alice)
-			id := u.only().Delivery
-			u.click("Stop")
+			id := u.stopOnceNamed()
 			u.click("Edit")
 			u.click("Remove Lab")
 			if !itself {

@@ -38,6 +38,7 @@ func (u *updater) start() {
 func (b *tab) visit(box, delivery string) {
 	b.click("Contacts")
 	eval[string](b, "location.hash = "+quote("#/"+box+"/"+delivery))
+	b.catchUp()
 }
 
 func (u *updater) update() {
