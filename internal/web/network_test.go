@@ -217,7 +217,7 @@ func TestADeliveryThatWaitsBehindOthersOutlastsItsExpiry(t *testing.T) {
 				queued := call[row](p, http.MethodPost, "receive", receiveForm{short["dave"], place{c.Path("dave/in")}, "100kB"})
 				time.Sleep(45 * time.Second)
 				console.Equal(c, "the state of Dave's row", p.now(queued).State, "queued")
-				for user, id := range short {
+				for user, id := range ct.InOrder(short) {
 					status := c.Status("alice", id)
 					console.Equal(c, "whether "+user+" has begun", status.Recipients[0].Collected, false)
 					console.Equal(c, "whether that of "+user+" is released", status.Released, false)
@@ -227,7 +227,7 @@ func TestADeliveryThatWaitsBehindOthersOutlastsItsExpiry(t *testing.T) {
 				}
 				time.Sleep(12 * time.Second)
 				c.Do("alice cancel", long)
-				for user, id := range short {
+				for user, id := range ct.InOrder(short) {
 					pattern := user + "/*/for-" + user
 					c.Await(user+" has signed for it", time.Minute, func() bool { return c.Glob(pattern) != nil && c.Status("alice", id).State == "delivered" })
 					console.Equal(c, "whether it is whole", string(ct.Must(os.ReadFile(c.Glob(pattern)[0]))(c)) == c.Read("for-"+user), true)

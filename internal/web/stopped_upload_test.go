@@ -4,16 +4,17 @@ import (
 	"net/http"
 	"testing"
 
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
 )
 
 func TestANewDeliveryFromTheSameFolderCancelsNoStoppedUpload(t *testing.T) {
 	console.Play(t, fourUsers, func(c console.Console) {
 		p := openPage(c, "alice")
-		for name, change := range map[string]func(*sendForm){
+		for name, change := range ct.InOrder(map[string]func(*sendForm){
 			"it has another title":       func(form *sendForm) { form.Title = "For the festival" },
 			"it leaves out the big file": func(form *sendForm) { form.Exclude = []string{"*.mov"} },
-		} {
+		}) {
 			c.Case(name, func(c console.Console) {
 				c.Write("film/master.mov", 3e6)
 				c.Write("film/notes.txt", 5)

@@ -28,7 +28,7 @@ func (p page) formOf(r row) sendForm {
 func TestSendAfterAllIsOnlyForThoseWhomTheRowNamed(t *testing.T) {
 	console.Play(t, fourUsers, func(c console.Console) {
 		p := openPage(c, "alice")
-		for name, corrects := range map[string]bool{"a new delivery": false, "a correction": true} {
+		for name, corrects := range ct.InOrder(map[string]bool{"a new delivery": false, "a correction": true}) {
 			c.Case(name, func(c console.Console) {
 				first := c.Send("film", 10, "--to bob,carol,dave")
 				c.Do("alice revoke --to carol", first)

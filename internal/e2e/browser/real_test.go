@@ -14,7 +14,7 @@ import (
 
 func TestInRealBrowsers(t *testing.T) {
 	c := ct.Start(t, cluster.Options{Relays: 5, Users: []string{"alice"}, Page: true})
-	for name, start := range browsers {
+	for name, start := range ct.InOrder(browsers) {
 		t.Run(name, func(t *testing.T) {
 			u := user{t, start(t, "")}
 			u.downloadsAFile(c)

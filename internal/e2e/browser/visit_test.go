@@ -143,7 +143,7 @@ func TestWhatABrowserCannotSaveLeavesTheLinkToTheProgram(t *testing.T) {
 
 func TestThePageRefusesLinksThatAreNotForIt(t *testing.T) {
 	inScene(t, func(s scene) {
-		for phrase, flags := range map[string][]string{"has not allowed a browser": nil, "another page": {"--browser-page", origin + ".example.org"}} {
+		for phrase, flags := range ct.InOrder(map[string][]string{"has not allowed a browser": nil, "another page": {"--browser-page", origin + ".example.org"}}) {
 			p := send(s, s.Cluster, folderOf(s, phrase), []string{"North"}, flags...)
 			_, _, err := s.open("usual", p.Links[0])
 			s.wantError(err, fault.Usage, phrase)

@@ -19,6 +19,7 @@ func TestAnObserversTimeoutSparesAWatchsProgramAtWork(t *testing.T) {
 	ct.Must(c.User("alice").Send(t.Context(), path, "bob"))(t)
 	program := filepath.Join(t.TempDir(), "ingest")
 	ct.Check(t, os.WriteFile(program, []byte("#!/bin/sh\n[ $BATON_EVENT = received ] || exit 0\nsleep 34; touch \"$0.ended\"\n"), 0o700))
+	ct.AwaitClosed(t, program)
 	ctx, stop := baton.Observe(t.Context(), baton.Observer{Timeout: 30 * time.Second})
 	defer stop()
 	ct.Check(t, ct.Client(t, c.User("bob")).Watch(ctx, baton.WatchOptions{From: []string{"alice"}, Out: t.TempDir(), Once: true, Hooks: baton.Hooks{Exec: program}}))

@@ -96,7 +96,7 @@ func TestAnEventsTextHasOnlyTheUsersOwnNames(t *testing.T) {
 		c.Do("bob add --to-link HisLink", id)
 		c.Do("bob revoke --to HerOldLink", id)
 		time.Sleep(5 * time.Second)
-		for who, names := range map[string][]string{"alice": {"His", "HerLink", "HerTeam", "HerOldLink"}, "bob": {"Her", "HisLink"}} {
+		for who, names := range ct.InOrder(map[string][]string{"alice": {"His", "HerLink", "HerTeam", "HerOldLink"}, "bob": {"Her", "HisLink"}}) {
 			var texts string
 			for _, e := range toldIn(c.Do(who, "watch --sent --once --json --overdue 1s")) {
 				texts += e.Text + "\n"

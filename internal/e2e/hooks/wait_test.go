@@ -96,7 +96,7 @@ func TestAWarningShowsOnlyAWebhooksHost(t *testing.T) {
 		w.WriteHeader(http.StatusMovedPermanently)
 	}))
 	defer server.Close()
-	wait := d.alice.Start(t.Context(), "status", d.send(6, "--to", "bob"), "--wait", "--webhook", server.URL+"/SECRET", "--timeout", "4s")
+	wait := d.alice.Start(t.Context(), "status", d.send(6, "--to", "bob"), "--wait", "--webhook", server.URL+"/SECRET", "--timeout", "30s")
 	run := wait.Wait()
 	if said := run.Stdout + run.Stderr; !strings.Contains(said, "webhook") || strings.Contains(said, "SECRET") {
 		t.Errorf("the wait says: %s", said)

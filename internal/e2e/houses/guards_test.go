@@ -22,40 +22,42 @@ func issued(t *testing.T, user *cluster.User, args ...string) issue {
 
 func TestALinkLapsesUnlessItIsUsed(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}})
-	ctx, alice, north, south := t.Context(), c.User("alice"), newcomer(t, c), newcomer(t, c)
-	source, want := ct.Package(t, 0, 1000, 1)
-	ct.Fails(t, alice.Run(ctx, "send", source, "--to", "alice", "--link-expires", "1h"), 2, "--to-link")
-	send := []string{"send", source, "--to-link", "North", "--keep", "0"}
-	sent := issued(t, alice, append(send, "--link-expires", "1h")...)
-	id, link := sent.Delivery, sent.Links[0]
-	if left := time.Until(link.Lapses); left < 50*time.Minute || left > 61*time.Minute {
-		t.Errorf("the link lapses in %v", left)
-	}
-	has(t, "the message", link.Message, "Use it before")
-	has(t, "a look", north.Run(ctx, "show", link.Secret).Stdout, "lapses")
-	ct.Fails(t, alice.Run(ctx, send...), 2, "it was sent with --link-expires 1h")
-	ct.Fails(t, alice.Run(ctx, "add", id, "--to-link", "North", "--link-expires", "2h"), 2, "issued already")
-	ct.Fails(t, alice.Run(ctx, "add", id, "--to-link", "North", "--link-passphrase"), 2, "issued already")
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}})
+		ctx, alice, north, south := t.Context(), c.User("alice"), newcomer(t, c), newcomer(t, c)
+		source, want := ct.Package(t, 0, 1000, 1)
+		ct.Fails(t, alice.Run(ctx, "send", source, "--to", "alice", "--link-expires", "1h"), 2, "--to-link")
+		send := []string{"send", source, "--to-link", "North", "--keep", "0"}
+		sent := issued(t, alice, append(send, "--link-expires", "1h")...)
+		id, link := sent.Delivery, sent.Links[0]
+		if left := time.Until(link.Lapses); left < 50*time.Minute || left > 61*time.Minute {
+			t.Errorf("the link lapses in %v", left)
+		}
+		has(t, "the message", link.Message, "Use it before")
+		has(t, "a look", north.Run(ctx, "show", link.Secret).Stdout, "lapses")
+		ct.Fails(t, alice.Run(ctx, send...), 2, "it was sent with --link-expires 1h")
+		ct.Fails(t, alice.Run(ctx, "add", id, "--to-link", "North", "--link-expires", "2h"), 2, "issued already")
+		ct.Fails(t, alice.Run(ctx, "add", id, "--to-link", "North", "--link-passphrase"), 2, "issued already")
 
-	late := issued(t, alice, "add", id, "--to-link", "South", "--link-expires", "1s").Links[0]
-	ct.Receive(t, north, link.Secret, want)
-	time.Sleep(time.Until(late.Lapses))
-	ct.Eventually(t, stepTimeout, func() error {
-		return ct.Want("the sender is told", strings.Contains(alice.Run(ctx, "status", id).Stdout, "link has lapsed"), true)
+		late := issued(t, alice, "add", id, "--to-link", "South", "--link-expires", "1s").Links[0]
+		ct.Receive(t, north, link.Secret, want)
+		time.Sleep(time.Until(late.Lapses))
+		ct.Eventually(t, stepTimeout, func() error {
+			return ct.Want("the sender is told", strings.Contains(alice.Run(ctx, "status", id).Stdout, "link has lapsed"), true)
+		})
+		ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "lapsed")
+		refused := south.Run(ctx, "receive", late.Secret, "--out", t.TempDir())
+		ct.Fails(t, refused, 3, "lapsed", "tell the sender")
+		lacks(t, "the advice for a link that nobody has used", refused.Stderr, "was not you")
+		ct.Fails(t, alice.Run(ctx, "status", id, "--wait", "--timeout", "5s"), 75, "the link for South has lapsed")
+
+		// All others have signed, and nothing is kept, so the order of the two edits matters.
+		fresh := issued(t, alice, "add", id, "--to-link", "South").Links[0]
+		ct.Check(t, ct.Want("the new link never lapses", fresh.Lapses.IsZero(), true))
+		ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "revoked")
+		ct.Receive(t, south, fresh.Secret, want)
+		ct.Check(t, ct.Want("the state", run(t, alice, "status", id).State, "delivered"))
 	})
-	ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "lapsed")
-	refused := south.Run(ctx, "receive", late.Secret, "--out", t.TempDir())
-	ct.Fails(t, refused, 3, "lapsed", "tell the sender")
-	lacks(t, "the advice for a link that nobody has used", refused.Stderr, "was not you")
-	ct.Fails(t, alice.Run(ctx, "status", id, "--wait", "--timeout", "5s"), 75, "the link for South has lapsed")
-
-	// All others have signed, and nothing is kept, so the order of the two edits matters.
-	fresh := issued(t, alice, "add", id, "--to-link", "South").Links[0]
-	ct.Check(t, ct.Want("the new link never lapses", fresh.Lapses.IsZero(), true))
-	ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "revoked")
-	ct.Receive(t, south, fresh.Secret, want)
-	ct.Check(t, ct.Want("the state", run(t, alice, "status", id).State, "delivered"))
 }
 
 // Just after a handoff each record node has only its own timestamp, so its own copy of the record gives the link no date.

@@ -26,7 +26,7 @@ func TestALinkWorksWithWhatMailAndChatPutAroundIt(t *testing.T) {
 		return text.String()
 	}
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
-		for name, paste := range map[string]func(link string) string{
+		for name, paste := range ct.InOrder(map[string]func(link string) string{
 			"wrapped":                           func(link string) string { return wrap(link, "") },
 			"invisible characters":              func(link string) string { return "\u00a0" + link[:80] + "\u200b" + link[80:] + "\u00ad" },
 			"in a quoted reply":                 func(link string) string { return wrap(link, "> ") },
@@ -35,7 +35,7 @@ func TestALinkWorksWithWhatMailAndChatPutAroundIt(t *testing.T) {
 			"backticks":                         func(link string) string { return "`" + link + "`" },
 			"curly quotes":                      func(link string) string { return "\u201c" + link + "\u201d" },
 			"under its name, as send prints it": func(link string) string { return "North Post\n" + link + "\n" },
-		} {
+		}) {
 			c.Case(name, func(c console.Console) {
 				c.Write("master", 1e5)
 				link := console.Last[struct{ Links []struct{ Link string } }](c, "alice send ./master --to-link North").Links[0].Link

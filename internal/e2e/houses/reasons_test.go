@@ -50,7 +50,7 @@ func TestAFailedReceiveTellsTheSenderWhy(t *testing.T) {
 			return ct.Must(ct.Client(t, alice).Status(alice.Context(ctx), id))(t).Recipients[0]
 		}
 		taken := treetest.Write(t, t.TempDir(), treetest.Files{"reel/a": "other"})
-		for out, why := range map[string]baton.Reason{taken: baton.ReasonInTheWay, filepath.Join(taken, "reel", "a", "below"): baton.ReasonFolder} {
+		for out, why := range ct.InOrder(map[string]baton.Reason{taken: baton.ReasonInTheWay, filepath.Join(taken, "reel", "a", "below"): baton.ReasonFolder}) {
 			ct.Fails(t, bob.Run(ctx, "receive", id, "--out", out), 5)
 			ct.Check(t, ct.Want("the reason", line().Reason, why))
 			if status := alice.Run(ctx, "status", id).Stdout; !strings.Contains(status, "failed: "+line().ReasonText) {

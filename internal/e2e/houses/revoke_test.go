@@ -28,7 +28,7 @@ func TestARevocationCoversAllThatWasMeantAndLasts(t *testing.T) {
 	ct.Check(t, os.WriteFile(list, []byte("bob\n"), 0o600))
 	ct.Check(t, alice.Run(ctx, "group", "add", "dropped", "bob").Err())
 
-	for how, flags := range map[string][]string{"name": {"--to", "bob"}, "group": {"--to", "@dropped"}, "list": {"--to-file", list}} {
+	for how, flags := range ct.InOrder(map[string][]string{"name": {"--to", "bob"}, "group": {"--to", "@dropped"}, "list": {"--to-file", list}}) {
 		t.Run("a contact and a link of one name, by "+how, func(t *testing.T) {
 			sent := send(t, "--to", "bob,carol", "--to-link", "bob")
 			run(t, alice, append([]string{"revoke", sent.Delivery}, flags...)...)

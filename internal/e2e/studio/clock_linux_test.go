@@ -27,7 +27,7 @@ func TestAClockThatIsOffStopsNothing(t *testing.T) {
 	}
 
 	for _, role := range line("sender", "recipient", "relay", "record") {
-		for offset, warning := range map[time.Duration]string{14 * time.Hour: "14h0m0s ahead", -14 * time.Hour: "14h0m0s behind"} {
+		for offset, warning := range ct.InOrder(map[time.Duration]string{14 * time.Hour: "14h0m0s ahead", -14 * time.Hour: "14h0m0s behind"}) {
 			ct.Check(t, clocks[role].Set(offset))
 			sent, got := s.deliver(s.file("frame", role), "--expires", "1h")
 			s.wantState(sent.Delivery, s.bob, "complete")

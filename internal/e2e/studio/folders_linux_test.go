@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,9 +27,12 @@ func (s scene) deliver(path string, flags ...string) (sent, got cluster.Transfer
 
 func TestNamesKeepTheirBytes(t *testing.T) {
 	s := newScene(t)
-	sent, _ := s.deliver(s.folder(treetest.Files{
+	reel := s.folder(treetest.Files{
 		"e\u0301.dpx": "decomposed", "\u00e9.dpx": "composed", "\xfe": "one", "\xff": "two", "link": treetest.Symlink("a\xed\xa6"),
-	}))
+	})
+	want, sent := ct.Must(sample.Describe(reel))(t), s.send(reel)
+	got := ct.Must(s.bob.Receive(t.Context(), sent.Delivery, ct.MemoryDir(t), "--timeout", stepTimeout.String()))(t)
+	ct.Check(t, errors.Join(want.Check(reel), want.Check(got.Path)))
 	paths := map[string]bool{}
 	for _, entry := range ct.Must(cluster.Lines[struct{ Type, Path string }](s.bob.JSON(t.Context(), "show", sent.Delivery)))(t) {
 		paths[entry.Type+entry.Path] = true
@@ -84,7 +88,7 @@ func TestLinksAreNeverFollowedNorFIFOsOpened(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "pipe", "--exclude")
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--exclude", "pipe"), 5, "reel/out", "--follow-links")
 	s.wantNothingSent()
-	sent, out := s.send(reel, "--exclude", "pipe", "--keep-links"), t.TempDir()
+	sent, out := s.send(reel, "--exclude", "pipe", "--keep-links"), ct.MemoryDir(t)
 	ct.Fails(t, sent.Run, 0, "warning: reel/out")
 	ct.Check(t, ct.Want("the bytes sent", sent.Bytes, 0))
 	s.run(s.bob, line("receive", sent.Delivery, "--out", out))

@@ -33,7 +33,7 @@ func wantHashes(t *testing.T, file string, want map[string]string) {
 }
 
 func TestAHashListIsWrittenBesideWhatWasReceived(t *testing.T) {
-	s, out := newScene(t), t.TempDir()
+	s, out := newScene(t), ct.MemoryDir(t)
 	const ofABC, ofNothing = "44bc2cf5ad770999", "ef46db3751d8e999" // XXH64's published values
 	files := treetest.Files{"day 1": treetest.Folder, "day 1/<a&b>\r.dpx": "abc", "empty.wav": "", "latest": treetest.Symlink("day 1")}
 	sent, list := s.send(s.folder(files)), filepath.Join(out, "reel.mhl")

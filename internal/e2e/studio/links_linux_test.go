@@ -17,7 +17,7 @@ func TestLinksOutOfThePackageNeedAChoice(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--follow-links", "--keep-links"), 2)
 	s.wantNothingSent()
 	arrives := func(flag string, want treetest.Files) {
-		out := t.TempDir()
+		out := ct.MemoryDir(t)
 		s.run(s.bob, line("receive", s.send(reel, flag).Delivery, "--out", out))
 		treetest.Expect(t, filepath.Join(out, "reel"), want)
 	}

@@ -73,6 +73,7 @@ func (s scene) folder(files treetest.Files) string {
 func (s scene) file(name, content string) string {
 	path := filepath.Join(s.t.TempDir(), name)
 	ct.Check(s.t, os.WriteFile(path, []byte(content), 0o700))
+	ct.AwaitClosed(s.t, path) // or a script could not be run
 	return path
 }
 

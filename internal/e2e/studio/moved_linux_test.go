@@ -20,7 +20,7 @@ func (s scene) moveDrive(inner string) (begun, before, after string, want sample
 	unplug := byMounting(s.t, drive, first)
 	before, after = filepath.Join(first, inner), filepath.Join(second, inner)
 	want = ct.Must(sample.Describe(before))(s.t)
-	running, begun := s.sending(before, "--limit", "200kB")
+	running, begun := s.sending(before)
 	ct.Eventually(s.t, stepTimeout, func() error {
 		return ct.Want("bob is on record", ct.Must(s.alice.Status(s.t.Context(), begun))(s.t).Of(s.bob) != "", true)
 	})
@@ -92,7 +92,7 @@ func TestAnotherDriveWithTheSameNamesAndSizesIsAnotherSource(t *testing.T) {
 func TestAnotherDriveAtTheOldMountPointCancelsNoUploadThatHasMoved(t *testing.T) {
 	s := newScene(t)
 	begun, before, after, _ := s.moveDrive("")
-	running, _ := s.sending(after, "--limit", "200kB")
+	running, _ := s.sending(after)
 	ct.Eventually(t, stepTimeout, func() error { return ct.Want("it goes on", strings.Contains(running.Stderr(), begun), true) })
 	running.Kill()
 	byMounting(t, treetest.Write(t, t.TempDir(), treetest.Files{"other": "x"}), before)

@@ -37,7 +37,7 @@ func TestSeveralPathsGoAsOneFolder(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", master, astray, "--name", "x", "--to", "bob"), 5, filepath.Join(astray, "beside"), "--follow-links")
 	s.wantNothingSent()
 
-	sent, out := s.send(master, flags...), t.TempDir()
+	sent, out := s.send(master, flags...), ct.MemoryDir(t)
 	ct.Check(t, ct.Want("a repeated send's delivery", s.send(master, flags...).Delivery, sent.Delivery))
 	s.run(s.bob, line("receive", sent.Delivery, "--out", out))
 	treetest.Expect(t, filepath.Join(out, "Reel 1"), treetest.Files{

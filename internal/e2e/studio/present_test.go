@@ -52,7 +52,7 @@ func TestOnlyTheFileThatDiffersIsNamed(t *testing.T) {
 	s.run(s.bob, line("receive", sent.Delivery, "--out", out))
 	for _, content := range []string{files["000.dpx"], "short"} {
 		ct.Check(t, os.WriteFile(filepath.Join(out, "reel/150.dpx"), []byte(content), 0o644))
-		for code, args := range map[int][]string{5: {"receive", sent.Delivery, "--out", out}, 4: {"check", sent.Delivery, filepath.Join(out, "reel")}} {
+		for code, args := range ct.InOrder(map[int][]string{5: {"receive", sent.Delivery, "--out", out}, 4: {"check", sent.Delivery, filepath.Join(out, "reel")}}) {
 			run := s.try(s.bob, args...)
 			if ct.Fails(t, run, code, "150.dpx"); strings.Count(run.Stderr, ".dpx") != 1 {
 				t.Errorf("%s says:\n%s", args[0], run.Stderr)

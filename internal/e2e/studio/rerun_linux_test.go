@@ -19,7 +19,7 @@ import (
 // sending starts a slow send of path, and returns once a relay has begun on it.
 func (s scene) sending(path string, flags ...string) (running *cluster.Process, delivery string) {
 	s.t.Helper()
-	running = s.alice.Start(s.t.Context(), append(line("--json", "send", path, "--to", "bob", "--keep", "1h", "--limit", "2MB"), flags...)...)
+	running = s.alice.Start(s.t.Context(), append(line("--json", "send", path, "--to", "bob", "--keep", "1h", "--limit", "200kB"), flags...)...)
 	ct.Eventually(s.t, stepTimeout, func() error {
 		for _, sent := range ct.Must(s.alice.Sent(s.t.Context()))(s.t) {
 			if delivery = sent.Delivery; sent.State == "uploading" && len(s.Relays()[0].Files(delivery+"-*")) > 0 {
@@ -160,7 +160,7 @@ func TestAWriteThroughAMemoryMapNeverMixesVersions(t *testing.T) {
 			ct.Check(t, file.Close())
 			mapped[0], mapped[size-1] = 1, 1
 
-			running, delivery := s.sending(file.Name(), "--limit", "100MB", "--open-files")
+			running := s.start(s.alice, "--json", "send", file.Name(), "--to", "bob", "--keep", "1h", "--limit", "100MB", "--open-files")
 			ct.Eventually(t, stepTimeout, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
 			ct.Check(t, running.Signal(cluster.Pause))
 			mapped[0], mapped[size-1] = 2, 2
@@ -169,6 +169,7 @@ func TestAWriteThroughAMemoryMapNeverMixesVersions(t *testing.T) {
 				ct.Fails(t, run, 5, "changed")
 				return
 			}
+			delivery := ct.Must(cluster.Last[cluster.Transfer](running.Wait()))(t).Delivery
 			got := ct.Must(os.ReadFile(ct.Must(s.bob.Receive(t.Context(), delivery, t.TempDir()))(t).Path))(t)
 			ct.Check(t, ct.Want("the tail's version", got[size-1], got[0]))
 		})

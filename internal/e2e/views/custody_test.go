@@ -26,7 +26,7 @@ func TestRelaysThatOnlyTheAskerCannotReachAreNoLoss(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Records: 4})
 	id := run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob").Delivery
-	for name, list := range map[string]string{"alice": "sent", "bob": "inbox"} {
+	for name, list := range ct.InOrder(map[string]string{"alice": "sent", "bob": "inbox"}) {
 		user := behindFirewall(t, c.User(name), c.Records())
 		held := run(t, user, "custody", id)
 		ct.Check(t, errors.Join(

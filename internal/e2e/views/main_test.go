@@ -32,6 +32,7 @@ func file(t *testing.T, name, text string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	ct.Check(t, os.WriteFile(path, []byte(text), 0o700))
+	ct.AwaitClosed(t, path) // or a script could not be run
 	return path
 }
 
