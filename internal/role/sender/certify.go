@@ -50,6 +50,11 @@ func (r *run) checkPromises(ctx context.Context) error {
 	} else if err := r.followRevocations(ctx); err != nil {
 		return err
 	}
+	if r.Approve != nil && (r.known == nil || r.known.Certificate == nil) {
+		if err := r.Approve(ctx); err != nil {
+			return err
+		}
+	}
 	if wait.Since(began) > limit {
 		r.checkedAt, r.outdated = checkedAt, r.outdated+1
 		return errOutdated
