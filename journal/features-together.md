@@ -7,7 +7,8 @@ Each new feature had been tested alone. A model that wrote none of the code trie
 | What | State |
 |---|---|
 | `autosend` sent a file that a person had excluded, if it was removed and came back | [mended](sending-by-itself.md#an-excluded-file-that-comes-back) |
-| A person corrects a card with `--exclude` and other recipients while `autosend` uploads its own correction. Both are handed off as version 2, one with the excluded file. Only standard error warns, and later corrections follow autosend's, as version 4. With the same recipients the person's send is refused | [open](../docs/known-issues.md). It was seen twice. If the person's version comes first, the card is held |
+| A person corrects a card with `--exclude` and other recipients while `autosend` uploads its own correction. Both are handed off as version 2, one with the excluded file. Only standard error warns, and later corrections follow autosend's, as version 4. With the same recipients the person's send is refused | [mended](sending-by-itself.md#two-corrections-at-once) |
+| A correction by hand after one of autosend's inherited no patterns from an earlier one by hand | [mended](sending-by-itself.md#an-excluded-file-that-comes-back) |
 | A pause in the queue during an update's moves leaves the folder mixed until its turn returns, as Ctrl-C does. The row warns | left: it needs moves of over a second, and the resume finishes them |
 | A card whose recipient a removed deputy had added, or whose recipients are all revoked, fails with 2 and is not held. `--list` still says `sent` | left: a `failed` event says why |
 | `autosend`, restarted without its `--exclude`, sends those files as a correction | left: the command's own patterns decide |
@@ -39,7 +40,6 @@ Each new feature had been tested alone. A model that wrote none of the code trie
 
 ## Leads with no time
 
-- A correction by hand after one of autosend's inherits no patterns from an earlier one by hand (from reading).
 - A real browser with a renewed certificate, or with a correction from the page; renewal by ACME.
 - Whether the sender sees "paused" on real processes. A short wait signs nothing, and these were all short.
 - An upgrade in which users of f6dab36 stay until after format 3, and one with gateways or outbound-only relays.

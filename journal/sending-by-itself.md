@@ -103,4 +103,32 @@ A tester, also a model, followed the hold's own advice and removed the excluded 
 | Read the patterns of all earlier versions | No. That is a call for each version, and the record does not say which were sent by hand |
 | The card's note lists its versions that were sent by hand | Chosen. A path that their patterns match is held unless the latest version has it, so a consent lasts, and covers no other path |
 
-If the home has lost such patterns, each later correction of that card is held. A later `send --replaces` by hand still inherits only the patterns of the version that it replaces.
+If the home has lost such patterns, each later correction of that card is held.
+
+Another model read that change, and a test of each suspicion showed three more ways out for an excluded file:
+
+| Try | Cause | Now |
+|---|---|---|
+| Two versions by hand between two looks, the second with other patterns | only the newest was noted | each is noted |
+| One version's patterns are lost, and a person consents to that | the consent ended the check | the known patterns are still checked |
+| A version by hand, one by autosend, and one by hand without `--exclude` | autosend's had no patterns to inherit | it passes on those that match nothing, and notes them with the begun upload for its resume. The card's note still decides the holds |
+
+A consent to an excluded folder also covers the files that it gains later. From reading alone: a card that goes anew as a first delivery heeds no earlier patterns. That happens if it is renamed and is to go to further people, or is renamed and changed on a drive without birth times.
+
+## Two corrections at once
+
+The record takes two corrections of one version, and the later send only warns. So if a person corrected a card for other recipients while autosend uploaded its own correction, both went out, and autosend's had the file that she had excluded. With inherited recipients the two sends share a lock, which had hidden this.
+
+| Option | Why, or why not |
+|---|---|
+| The record nodes refuse a second correction | No. It changes the wire, and people may want both |
+| One lock for all corrections of a version | No. It would refuse the person for the hours of autosend's upload, just when she wants to stop a file. A kill frees it, and other homes don't see it |
+| Cancel autosend's version after its handoff, and tell the hooks | No. A recipient's `watch` may have the file by then |
+| Before the handoff, check that the version is not marked as replaced | Not enough. Autosend would overtake a person's upload that is slower, or was killed |
+| Look at the whole series before the upload, and again just before the handoff | Chosen. Any other correction that is not cancelled stops it |
+
+If the person's version is handed off, autosend cancels its upload and judges the card anew, so `by_hand` names the file. A restart after a kill does the same. If hers is unfinished, the card is held as `rival` and the upload is kept, so it resumes if she cancels or consents. An upload of hers that has lapsed still counts, or time alone would let the file out. Autosend's own earlier upload is no rival while a note names it.
+
+`internal/e2e/dailies/rival_test.go` has nine cases in fake time. Seven fail without the rule, and the other two show that autosend does not hold a card against itself.
+
+One order is left. If her version gets on record only after autosend's last look, as when she is still scanning, autosend's goes first. Her send is then refused or warned, and while both stand, the card's next correction is held as `rival`. The price of the rule is two more reads of the series for each correction.
