@@ -17,15 +17,11 @@ import (
 func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	const uploaders = 8
+	const uploaders, batch = 8, 128
 	r := newRig(t, 1)
 	a, b := r.add(lotkit.NewDisk()), r.add(nil)
 	key := r.NewKey()
-	client, tiny := r.client(key), make(chan *parcel, share.MaxDeliveries)
-	for i := range cap(tiny) {
-		tiny <- &parcel{r.NewDeliveryFrom(key, statement.Offer{Geometry: lotkit.Shape(1, 1, 1, 4096), Copies: 1, Time: int64(i)}), r, client}
-	}
-	close(tiny)
+	client, tiny := r.client(key), make(chan *parcel)
 	var stored atomic.Int64
 	var running sync.WaitGroup
 	for range uploaders {
@@ -37,6 +33,13 @@ func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
 			}
 		})
 	}
+	for i := range share.MaxDeliveries {
+		if i%batch == 0 { // a put ends before its lot is signed for, so on a busy disk thousands would wait for that
+			eventually(t, "the relay keeps up with its signing", func() bool { return a.status().Filling < batch })
+		}
+		tiny <- &parcel{r.NewDeliveryFrom(key, statement.Offer{Geometry: lotkit.Shape(1, 1, 1, 4096), Copies: 1, Time: int64(i)}), r, client}
+	}
+	close(tiny)
 	running.Wait()
 	if stored.Load() < share.MaxDeliveries/2 {
 		t.Errorf("alone on the relay, a sender could store only %d deliveries", stored.Load())
