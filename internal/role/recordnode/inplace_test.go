@@ -88,34 +88,36 @@ func TestWhatIsAcknowledgedIsUnderTheStoresName(t *testing.T) {
 }
 
 func TestAStoreOverwritesNoFileThatMayHaveMore(t *testing.T) {
-	w := recordtest.NewWorld(5)
-	others := filepath.Join(t.TempDir(), StoreFile)
-	check(t, must(openStore(others, w.Net, w.Nodes[1].ID(), present))(t).close())
-	later := filepath.Join(t.TempDir(), StoreFile)
-	s, stop := runStore(t, w, later, func([]change) {})
-	for i := range 10 {
-		check(t, s.update(t.Context(), putRow(i)))
-	}
-	stop()
-	for _, theirs := range []string{others, later} {
-		path, data := filepath.Join(t.TempDir(), StoreFile), must(os.ReadFile(theirs))(t)
-		s, stop := runStore(t, w, path, func([]change) {})
-		renameOver(t, path, data)
-		for i := range 12 {
-			if err := s.update(t.Context(), putRow(i)); err == nil || !strings.Contains(err.Error(), "no earlier copy") {
-				t.Fatalf("write %d gives %v", i, err)
-			}
-		}
-		if !bytes.Equal(must(os.ReadFile(path))(t), data) {
-			t.Error("the file was changed")
-		}
-		check(t, os.Remove(path))
-		check(t, s.update(t.Context(), putRow(1)))
-		if rows := rowsUnder(t, path); rows != 2 {
-			t.Errorf("once the name is free, %d rows are under it", rows)
+	synctest.Test(t, func(t *testing.T) {
+		w := recordtest.NewWorld(5)
+		others := filepath.Join(t.TempDir(), StoreFile)
+		check(t, must(openStore(others, w.Net, w.Nodes[1].ID(), present))(t).close())
+		later := filepath.Join(t.TempDir(), StoreFile)
+		s, stop := runStore(t, w, later, func([]change) {})
+		for i := range 10 {
+			check(t, s.update(t.Context(), putRow(i)))
 		}
 		stop()
-	}
+		for _, theirs := range []string{others, later} {
+			path, data := filepath.Join(t.TempDir(), StoreFile), must(os.ReadFile(theirs))(t)
+			s, stop := runStore(t, w, path, func([]change) {})
+			renameOver(t, path, data)
+			for i := range 12 {
+				if err := s.update(t.Context(), putRow(i)); err == nil || !strings.Contains(err.Error(), "no earlier copy") {
+					t.Fatalf("write %d gives %v", i, err)
+				}
+			}
+			if !bytes.Equal(must(os.ReadFile(path))(t), data) {
+				t.Error("the file was changed")
+			}
+			check(t, os.Remove(path))
+			check(t, s.update(t.Context(), putRow(1)))
+			if rows := rowsUnder(t, path); rows != 2 {
+				t.Errorf("once the name is free, %d rows are under it", rows)
+			}
+			stop()
+		}
+	})
 }
 
 func TestANodeShowsNothingThatItsNextStartWouldNotFind(t *testing.T) {

@@ -109,21 +109,22 @@ func TestADiskThatIsFullOrReadOnlyAndThenWell(t *testing.T) {
 }
 
 func TestAUsersQuestionFindsDamageInAnyRow(t *testing.T) {
-	t.Parallel()
-	const rows, pieceBytes = 8, 4096
-	a := newRig(t, 1).add(nil)
-	for row := range rows {
-		p := a.rig.parcel(1, 1, rows, pieceBytes, 1)
-		p.store(0, a)
-		data, err := os.ReadFile(a.lotFile(p, 0))
-		check(t, err)
-		data[len(data)-(rows-row)*2*pieceBytes]++ // a slot has two pages
-		check(t, os.WriteFile(a.lotFile(p, 0), data, 0o600))
-		answer, err := p.ask(a)
-		if check(t, err); answer.Lots.Len() > 0 || len(answer.Remnants) != 1 {
-			t.Errorf("with row %d damaged it signs for %d lots, and has the remnants %v", row, answer.Lots.Len(), answer.Remnants)
+	inFakeTime(t, 1, func(t *testing.T, r *rig) {
+		const rows, pieceBytes = 8, 4096
+		a := r.add(nil)
+		for row := range rows {
+			p := r.parcel(1, 1, rows, pieceBytes, 1)
+			p.store(0, a)
+			data, err := os.ReadFile(a.lotFile(p, 0))
+			check(t, err)
+			data[len(data)-(rows-row)*2*pieceBytes]++ // a slot has two pages
+			check(t, os.WriteFile(a.lotFile(p, 0), data, 0o600))
+			answer, err := p.ask(a)
+			if check(t, err); answer.Lots.Len() > 0 || len(answer.Remnants) != 1 {
+				t.Errorf("with row %d damaged it signs for %d lots, and has the remnants %v", row, answer.Lots.Len(), answer.Remnants)
+			}
 		}
-	}
+	})
 }
 
 // A heldCensus lets a test stop a relay between an audit's proofs and its record.

@@ -45,16 +45,16 @@ func TestHoldersSwarmSignAndSignAgainAfterARestart(t *testing.T) {
 }
 
 func TestEachPieceReachesEachHolderAboutOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	nodes := []*node{r.add(nil), r.add(nil), r.add(nil)}
-	p := r.parcel(1, 1, 48, 256<<10, 3)
-	p.store(0, nodes...)
-	for _, n := range nodes {
-		if got, lot := n.status().ReceivedBytes, p.Geometry.LotBytes(0); got > lot*5/4 {
-			t.Errorf("a holder received %d bytes for a lot of %d", got, lot)
+	inFakeTime(t, 1, func(t *testing.T, r *rig) {
+		nodes := []*node{r.add(nil), r.add(nil), r.add(nil)}
+		p := r.parcel(1, 1, 48, 256<<10, 3)
+		p.store(0, nodes...)
+		for _, n := range nodes {
+			if got, lot := n.status().ReceivedBytes, p.Geometry.LotBytes(0); got > lot*5/4 {
+				t.Errorf("a holder received %d bytes for a lot of %d", got, lot)
+			}
 		}
-	}
+	})
 }
 
 func TestAFrozenHolderHoldsUpNeitherTheSenderNorTheOthers(t *testing.T) {
@@ -287,74 +287,74 @@ func TestAScrubKeepsItsPaceWhileTheStoreIsInUse(t *testing.T) {
 }
 
 func TestAMendCopiesOnlyWhatIsShort(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	a, b, c := r.add(nil), r.add(nil), r.add(nil)
-	p := r.parcel(1, 1, 3, 8192, 2)
-	p.store(0, a, b)
-	order := wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(a, b)}, Endangered: true}
-	check(t, p.orderRepair(a, c, order))
-	eventually(t, "the mend has ended", func() bool { s := c.status(); return s.Repairing == 0 && s.Filling == 0 })
-	if lots := c.status().Lots; lots != 0 {
-		t.Fatalf("a lot with enough holders was copied")
-	}
-	b.stop()
-	check(t, p.orderRepair(a, c, order))
-	p.await(c, 0)
-	check(t, p.read(c, 0))
+	inFakeTime(t, 1, func(t *testing.T, r *rig) {
+		a, b, c := r.add(nil), r.add(nil), r.add(nil)
+		p := r.parcel(1, 1, 3, 8192, 2)
+		p.store(0, a, b)
+		order := wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(a, b)}, Endangered: true}
+		check(t, p.orderRepair(a, c, order))
+		eventually(t, "the mend has ended", func() bool { s := c.status(); return s.Repairing == 0 && s.Filling == 0 })
+		if lots := c.status().Lots; lots != 0 {
+			t.Fatalf("a lot with enough holders was copied")
+		}
+		b.stop()
+		check(t, p.orderRepair(a, c, order))
+		p.await(c, 0)
+		check(t, p.read(c, 0))
+	})
 }
 
 func TestALostLotIsRebuiltAndBadParityIsFinal(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	a, dead, c := r.add(nil), r.add(nil), r.add(nil)
-	dead.stop()
-	rebuild := func(p *parcel, lost int) wire.RepairOrder {
-		order := wire.RepairOrder{LotOrder: wire.LotOrder{Lot: lost}}
-		for lot := range p.Geometry.Width() {
-			if lot == 0 {
-				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead)})
-			} else if lot != lost {
-				p.store(lot, a)
-				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead, a)})
+	inFakeTime(t, 1, func(t *testing.T, r *rig) {
+		a, dead, c := r.add(nil), r.add(nil), r.add(nil)
+		dead.stop()
+		rebuild := func(p *parcel, lost int) wire.RepairOrder {
+			order := wire.RepairOrder{LotOrder: wire.LotOrder{Lot: lost}}
+			for lot := range p.Geometry.Width() {
+				if lot == 0 {
+					order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead)})
+				} else if lot != lost {
+					p.store(lot, a)
+					order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead, a)})
+				}
 			}
+			check(t, p.orderRepair(a, c, order))
+			return order
 		}
-		check(t, p.orderRepair(a, c, order))
-		return order
-	}
-	for _, lost := range []int{2, 5} { // data and parity
-		p := r.parcel(4, 2, 3, 68<<10, 1)
-		rebuild(p, lost)
-		p.await(c, lost)
-		check(t, p.read(c, lost))
-	}
-	p := r.parcel(4, 2, 3, 8192, 1)
-	p.Pieces[4][1][9]++
-	order := rebuild(p, 2)
-	eventually(t, "the mend has ended", func() bool { return c.status().Repairing == 0 })
-	refused(t, "a second rebuild", wire.Conflict, p.orderRepair(a, c, order))
-	refused(t, "reading what was rebuilt", wire.Unknown, p.read(c, 2))
+		for _, lost := range []int{2, 5} { // data and parity
+			p := r.parcel(4, 2, 3, 68<<10, 1)
+			rebuild(p, lost)
+			p.await(c, lost)
+			check(t, p.read(c, lost))
+		}
+		p := r.parcel(4, 2, 3, 8192, 1)
+		p.Pieces[4][1][9]++
+		order := rebuild(p, 2)
+		eventually(t, "the mend has ended", func() bool { return c.status().Repairing == 0 })
+		refused(t, "a second rebuild", wire.Conflict, p.orderRepair(a, c, order))
+		refused(t, "reading what was rebuilt", wire.Unknown, p.read(c, 2))
+	})
 }
 
 func TestADrainEndsOnlyOnceOthersHoldEverything(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 60)
-	a, b := r.add(nil), r.add(nil)
-	p := r.parcel(1, 1, 2, 8192, 2)
-	p.store(0, a, b)
-	p.store(1, a, b)
-	polls, drained := make(chan relay.Status, 1000), make(chan error, 1)
-	go func() { drained <- relay.Drain(t.Context(), a.Node, func(s relay.Status) { polls <- s }) }()
-	for range 8 {
-		if s := <-polls; s.Drained || s.DrainLeft != 2 {
-			t.Fatalf("with nobody to take the lots, the status is %+v", s)
+	inFakeTime(t, 60, func(t *testing.T, r *rig) {
+		a, b := r.add(nil), r.add(nil)
+		p := r.parcel(1, 1, 2, 8192, 2)
+		p.store(0, a, b)
+		p.store(1, a, b)
+		polls, drained := make(chan relay.Status, 1000), make(chan error, 1)
+		go func() { drained <- relay.Drain(t.Context(), a.Node, func(s relay.Status) { polls <- s }) }()
+		for range 8 {
+			if s := <-polls; s.Drained || s.DrainLeft != 2 {
+				t.Fatalf("with nobody to take the lots, the status is %+v", s)
+			}
 		}
-	}
-	refused(t, "a new lot", wire.Full, r.parcel(1, 1, 1, 4096, 1).hold(a, 0))
-	c := r.add(lotkit.NewDisk())
-	check(t, <-drained)
-	if err := <-a.ended; !errors.Is(err, relay.ErrDrained) {
-		t.Fatalf("the relay ended with %v", err)
-	}
-	check(t, errors.Join(p.read(c, 0), p.read(c, 1)))
+		refused(t, "a new lot", wire.Full, r.parcel(1, 1, 1, 4096, 1).hold(a, 0))
+		c := r.add(lotkit.NewDisk())
+		check(t, <-drained)
+		if err := <-a.ended; !errors.Is(err, relay.ErrDrained) {
+			t.Fatalf("the relay ended with %v", err)
+		}
+		check(t, errors.Join(p.read(c, 0), p.read(c, 1)))
+	})
 }
