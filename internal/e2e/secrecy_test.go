@@ -39,7 +39,7 @@ func TestNodesNeverSeeSecrets(t *testing.T) {
 	hidden["picture"] = ct.Must(os.ReadFile(filepath.Join(source, "picture")))(t)[1_500_000:][:32]
 
 	sent := ct.Must(alice.Send(t.Context(), source, "bob", "--keep", "1h", "--title", string(hidden["title"]), "--note", string(hidden["note"])))(t)
-	ct.Check(t, bob.Run(t.Context(), "show", sent.Delivery).Err())
+	ct.Check(t, bob.Run(t.Context(), "show", sent.Delivery, "--timeout", "2m").Err())
 	ct.Receive(t, bob, sent.Delivery, ct.Must(sample.Describe(source))(t))
 
 	offer := recordOf(t, c, alice, sent.Delivery).Admitted.Offer
@@ -55,7 +55,7 @@ func TestNodesNeverSeeSecrets(t *testing.T) {
 
 	// The nodes are frozen, so that their files hold still.
 	for _, node := range c.Nodes() {
-		ct.Check(t, node.Pause())
+		ct.HoldStill(t, node)
 	}
 	disks, wire := diskContents(t, c), traffic.contents()
 	if len(disks) < 3*int(sent.Bytes) || len(wire) < 4*int(sent.Bytes) {

@@ -26,7 +26,7 @@ func TestARelaysCommandsEndWhileItsStoreHangs(t *testing.T) {
 		ct.Check(t, os.Rename(pipe, filepath.Join(d.user.Dir, "nas", "store", name)))
 	}
 	const cause = "does not answer"
-	for line, want := range map[string]string{"relay status": cause, "doctor": cause, "relay backup --out saved": "saved"} {
+	for line, want := range ct.InOrder(map[string]string{"relay status": cause, "doctor": cause, "relay backup --out saved": "saved"}) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		run := d.user.Run(ctx, strings.Fields(line+" --dir nas")...)
 		if cancel(); !strings.Contains(run.Stdout, want) {

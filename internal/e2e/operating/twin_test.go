@@ -24,7 +24,7 @@ func TestOfTwoCopiesOfARelayTheLaterOneStops(t *testing.T) {
 	id := ct.Must(alice.Send(t.Context(), path, "bob", "--copies", "5"))(t).Delivery
 	for _, relay := range []*cluster.Node{c.Relays()[0], c.Relays()[5]} {
 		twin := &cluster.Node{Dir: filepath.Join(t.TempDir(), "copy")}
-		ct.Check(t, relay.Pause())
+		ct.HoldStill(t, relay)
 		ct.Check(t, errors.Join(os.CopyFS(twin.Dir, os.DirFS(relay.Dir)), relay.Resume()))
 		lots := len(twin.SignedLots())
 		ct.Check(t, c.Operator().Run(t.Context(), "relay", "set", "--dir", twin.Dir, "--addr", ct.Must(front.SpareAddr(t.Context()))(t)).Err())

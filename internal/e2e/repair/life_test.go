@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"baton/internal/core/custody"
@@ -162,6 +163,7 @@ func TestAnOldDiskDoesNotCatchUpByStartingTwice(t *testing.T) {
 		send(1)
 		send(2)
 		o, relay, snapshot := orphanOf(t, c), c.Relays()[0], filepath.Join(t.TempDir(), "snapshot")
+		synctest.Wait() // or its files might come and go
 		ct.Check(t, os.CopyFS(snapshot, os.DirFS(relay.Dir)))
 		o.sent = send(3)
 		_, records := o.recordsOf(relay)

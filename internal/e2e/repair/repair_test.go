@@ -345,7 +345,7 @@ func TestRepairOfRelaysBackOnAnOldOrEmptyDisk(t *testing.T) {
 		o := newOrphan(t, 6, 60e6)
 		old, emptied := o.Relays()[0], o.Relays()[1]
 		store, backup := ct.Must(nodedir.Inspect(old.Dir))(t).StoreDir, filepath.Join(t.TempDir(), "store")
-		ct.Check(t, old.Pause())
+		ct.HoldStill(t, old)
 		ct.Check(t, os.CopyFS(backup, os.DirFS(store)))
 		ct.Check(t, old.Resume())
 		before := len(old.SignedLots())
