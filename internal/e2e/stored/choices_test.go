@@ -47,7 +47,7 @@ func TestReleasedChoicesHold(t *testing.T) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			c, stored := restoreAtDesk[choicesIndex](t, archive, studio)
 			alice, bob := c.User("alice"), c.User("bob")
-			for _, id := range []string{stored.Graded, stored.Kept, stored.Barred} {
+			for _, id := range []string{stored.Graded, stored.Kept, stored.Barred, stored.Timed} {
 				awaitCopies(t, alice, id)
 			}
 			for _, was := range stored.Answers {

@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 	"baton/internal/lab/lies/front"
 )
 
@@ -35,8 +36,7 @@ func followTheGuide(r *reader) {
 	c := ct.Start(t, cluster.Options{Binary: r.binary, Relays: 4, Users: []string{"alice", "bob", "carol", "dave"}})
 	ct.Check(t, os.Symlink(c.Dir, r.path("net")))
 	ct.Check(t, os.Symlink(filepath.Join(c.Dir, "users"), r.path("users")))
-	reel, _ := ct.Package(t, 4, 100_000, 1)
-	ct.Check(t, os.Rename(reel, r.path("reel")))
+	ct.Check(t, sample.Tree(r.path("reel"), 4, 100_000, 1))
 	r.write("reel/a.mov", "picture")
 	r.write("reel/a.tmp", "scratch")
 	r.write("reel/.DS_Store", "view")
@@ -86,6 +86,7 @@ func followTheGuide(r *reader) {
 		r.text("alice completion " + shell)
 	}
 	r.all("alice doctor", "nobody version", "nobody dev add --dir $NET --relays 1", "nobody network status --dir $NET", "nobody dev down --dir $NET")
+	r.json(1, "alice doctor") // so that both programs give a hint, as either may on a busy machine
 	r.shape("cluster.json", r.read("net/cluster.json"))
 }
 
@@ -148,7 +149,7 @@ func followTheOperatorsGuide(r *reader) {
 		r.facts("the metrics of a "+node, regexp.MustCompile(`(?m)^baton_\w+ `).FindAllString(r.get(node, "/metrics"), -1)...) // labelled ones come and go
 	}
 
-	for at, role := range map[int]string{0: "record", records: "relay"} {
+	for at, role := range ct.InOrder(map[int]string{0: "record", records: "relay"}) {
 		ct.Check(t, nodes[at].Signal(syscall.SIGTERM))
 		ct.Check(t, nodes[at].Wait().Err())
 		r.vars["ROLE"] = role
@@ -157,6 +158,7 @@ func followTheOperatorsGuide(r *reader) {
 		ct.Check(t, os.Mkdir(r.path(role+"0"), 0o755))
 		ct.Check(t, os.Rename(r.path("backup"), r.path(role+"0/identity")))
 		r.json(5, "nobody $ROLE run --dir ${ROLE}0")
+		r.json(1, "nobody doctor --dir "+role+"0") // so that both programs give a hint, as either may on a busy disk
 		r.all("nobody $ROLE restore --dir ${ROLE}0")
 		r.serve("nobody $ROLE run --dir ${ROLE}0")
 	}

@@ -33,7 +33,7 @@ type reader struct {
 func play(t *testing.T, name, binary string, script func(*reader)) transcript {
 	seen := transcript{}
 	if !t.Run(name, func(t *testing.T) {
-		script(&reader{t: t, binary: binary, dir: t.TempDir(), vars: map[string]string{}, seen: seen})
+		script(&reader{t: t, binary: binary, dir: ct.MemoryDir(t), vars: map[string]string{}, seen: seen})
 	}) {
 		t.FailNow()
 	}

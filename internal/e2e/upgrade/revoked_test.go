@@ -16,7 +16,7 @@ func TestRevocationsOfTheLastReleaseHold(t *testing.T) {
 	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Format: 2, Users: []string{"alice", "bob", "carol"}})
 	alice, before := c.User("alice"), *c.User("alice")
 	before.Binary = buildRelease(t, format2Fixes)
-	for name, story := range map[string]struct {
+	for name, story := range ct.InOrder(map[string]struct {
 		first, next []string
 		changed     string // a file that is saved again in between
 		unrelated   bool   // nothing ties the two sends together, so one --again settles it
@@ -31,7 +31,7 @@ func TestRevocationsOfTheLastReleaseHold(t *testing.T) {
 		"under another name":         {first: []string{"reel", "cut.mov", "--name", "Three"}, next: []string{"reel", "cut.mov", "--name", "Four"}},
 		"other files":                {first: []string{"reel"}, next: []string{"trailer"}, unrelated: true},
 		"above several that changed": {first: []string{"reel/sound/mix.wav", "--name", "Five"}, next: []string{"reel"}, changed: "reel/sound/mix.wav", unrelated: true},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
 			write := func(name, text string) {

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -184,8 +185,8 @@ func (l *legacy) invitesWork() {
 	ct.Check(t, relay.Restart(t.Context()))
 	defer func() { ct.Check(t, relay.Kill()) }()
 	ct.Eventually(t, stepTimeout, func() error {
-		listed := l.run(l.Operator(), "network", "status", "--dir", l.Dir, "--relays").Stdout
-		return ct.Want("the invited relay is listed", strings.Contains(listed, relay.ID), true)
+		listed := l.Operator().JSON(t.Context(), "network", "status", "--dir", l.Dir, "--relays")
+		return errors.Join(listed.Err(), ct.Want("the invited relay is listed", strings.Contains(listed.Stdout, relay.ID), true))
 	})
 }
 
@@ -217,9 +218,11 @@ func (l *legacy) allIsDelivered() {
 	}
 	ct.Receive(t, carol, l.edited.id, l.edited.manifest)
 	ct.Receive(t, carol, l.waiting.id, l.waiting.manifest)
-	for _, p := range []parcel{l.waiting, l.uploading, l.kept} {
+	for _, p := range []parcel{l.waiting, l.kept} {
 		ct.Receive(t, l.bob, p.id, p.manifest)
 	}
+	withLink := ct.Must(cluster.Last[cluster.Transfer](l.run(l.bob, "receive", l.uploading.id, "--out", ct.MemoryDir(t))))(t)
+	ct.Check(t, l.uploading.manifest.Check(withLink.Path))
 	l.run(l.alice, "add", l.kept.id, "--to", "Zoë Ng")
 	ct.Receive(t, l.User("dave"), l.kept.id, l.kept.manifest)
 	for _, p := range []parcel{l.uploading, l.waiting, l.halfReceived, l.kept, l.edited} {
