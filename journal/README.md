@@ -225,6 +225,7 @@ These are gone, but their lessons shaped the present one.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [chance-failures](chance-failures.md): tests that failed now and then, with each one's rate, cause and fix, and how to find thin margins.
+- [chance-failures-end-to-end](chance-failures-end-to-end.md): races between the tests of whole networks, a write that lands late, a sync of a whole disk, and the suspects that were cleared.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
 - [fewer-scripts](fewer-scripts.md): why the bugs' scripts failed by chance, their prelude, and the Go test that took the place of each dropped one.
 - [review-of-converted-scripts](review-of-converted-scripts.md): whether the tests that replaced 200 scripts fail when their bugs are put back.
