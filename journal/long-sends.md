@@ -101,3 +101,4 @@ The router shows itself when most relays have never answered while many connecti
 `play long --seed 2001` on 120 machines of one core, at commit 38981a7, gave sends 1.031 in the median and 1.058 at worst, and receives 1.015 and 1.039. The model gives 1.010 and 1.005.
 The extra bytes were close to the model's, 0.9% against 0.6%, so the parity is built. The other two points are idle link. Nearly half of the machines passed 70% of their core, and on the one that was looked at
 the hypervisor took a fifth of it and the virtual network over a quarter. How much of the gap that explains was not measured: the next run needs two cores a machine, and commit 2609d00 beside it.
+[A later run](long-on-real-machines.md) had two cores, and measured it.

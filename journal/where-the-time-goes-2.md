@@ -35,7 +35,7 @@ A model ran and read both runs, once each. Old and new were not run in turns, so
 
 **The tail is the machines'.** A recipient's stretch follows the share of CPU that its host withheld, with a correlation of 0.81 in the plain run and 0.89 in the other. Every recipient over 1.15 had lost a quarter or more, and the last one 56%.
 Plain TCP, just before, filled only 60% of one recipient's line and 90% of the sender's, where it had filled 76% and 98%.
-So the plain run shows no regression of the recipients' protocol, and it can't rule out a small one: those on quiet machines had 1.035, against 1.028. That needs old and new in turns on the same machines.
+So the plain run shows no regression of the recipients' protocol, and it can't rule out a small one: those on quiet machines had 1.035, against 1.028. That needs old and new in turns on the same machines, which [the third table](where-the-time-goes-3.md) has.
 
 **The sender lost 7 s and 4 s.** In the plain run 1.7 s more went to further bytes, and the rest to waiting. It still ends with 11 or 12 s of an idle line, which is half of all that it loses.
 Twice the holders did not lengthen that end in this one run, though they [did in the model](pool-by-uplink.md#a-wide-pool-is-dear-for-the-sender). The wide pool did cost bytes: 9.4 s of them, against 6.1 s with the narrow one.
