@@ -92,6 +92,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-scheduler](engine-scheduler.md): one scheduler and one rule for lateness, for all three roles.
 - [engine-upload](engine-upload.md): the sender as a state machine.
 - [old-evidence-and-grudges](old-evidence-and-grudges.md): an answer is as old as its question, and no judgement outlives its cause.
+- [long-on-real-machines](long-on-real-machines.md): transfers of half an hour on 78 machines, and why they miss their goals.
 - [long-sends](long-sends.md): where a send of hours lost its last 6%, and sending with few connections.
 - [slow-holders](slow-holders.md): relieving a holder that falls behind, and sending at 10 Gbit/s.
 - [slow-relays](slow-relays.md): moving all the lots of a relay that holds rows up.
@@ -134,6 +135,7 @@ These are gone, but their lessons shaped the present one.
 - [ten-gigabit](ten-gigabit.md): a sink for 10 Gbit/s, a collector with no room, parity in the cache, and why a send ends idle.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 150 machines, beside its limit, and its hard cases.
 - [where-the-time-goes-2](where-the-time-goes-2.md): the same table with a wider pool and the new shapes, on busier machines.
+- [where-the-time-goes-3](where-the-time-goes-3.md): the table again, in turns with the release on the same machines.
 - [peak](peak.md): the first measurements of stretch under load.
 
 ## Placement, admission and repair
