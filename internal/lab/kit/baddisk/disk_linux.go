@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -76,6 +77,7 @@ func New(t testing.TB, kind Kind) *Disk {
 	if err != nil {
 		t.Skip("it needs to mount a FUSE file system:", err)
 	}
+	keepFUSEFromChildren(t)
 	t.Cleanup(func() {
 		ct.Eventually(t, timeout, func() error { return syscall.Unmount(filepath.Dir(d.served), 0) })
 		unmountElsewhere(t, filepath.Dir(d.served))
@@ -89,6 +91,17 @@ func New(t testing.TB, kind Kind) *Disk {
 		unmountElsewhere(t, d.Dir)
 	})
 	return d
+}
+
+// keepFUSEFromChildren does what go-fuse omits in a direct mount. If the test is killed, a child with that descriptor
+// may wait for the device for ever, and every new loop mount on the machine waits with it.
+func keepFUSEFromChildren(t testing.TB) {
+	t.Helper()
+	for _, open := range ct.Must(os.ReadDir("/proc/self/fd"))(t) {
+		if target, _ := os.Readlink("/proc/self/fd/" + open.Name()); target == "/dev/fuse" { // it may be closed by now
+			syscall.CloseOnExec(ct.Must(strconv.Atoi(open.Name()))(t))
+		}
+	}
 }
 
 // unmountElsewhere removes a folder that is no longer a mount point here. A mount namespace that

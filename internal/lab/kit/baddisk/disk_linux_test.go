@@ -39,3 +39,8 @@ func TestAPowerCutReachesADiskThatAnotherNamespaceHasMounted(t *testing.T) {
 		t.Errorf("a file that never reached the device: %v", err)
 	}
 }
+
+func TestNoChildKeepsTheDeviceOfAKilledTestOpen(t *testing.T) {
+	New(t, Ext4)
+	ct.Check(t, Run("sh", "-c", "! ls -l /proc/self/fd | grep /dev/fuse"))
+}
