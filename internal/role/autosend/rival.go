@@ -21,11 +21,7 @@ func (t *try) checkRivals(ctx context.Context, job *Job) error {
 		return nil
 	}
 	var harmless []delivery.ID // autosend's own uploads, and what a person has consented to
-	own := func(_ string, n cardNote) {
-		if n.Begun != nil {
-			harmless = append(harmless, n.Begun.Delivery)
-		}
-	}
+	own := func(_ string, n cardNote) { harmless = append(harmless, n.Tried...) }
 	own(t.path, t.note)
 	t.former(own)
 	rivals, err := t.rivals(ctx, job.Replaces, harmless)
