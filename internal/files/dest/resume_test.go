@@ -48,7 +48,7 @@ func atEveryStep(t *testing.T, stop func(t *testing.T, p *parcel, out string, ov
 						t.Fatalf("step %d (%s) left %q in %s", step, call, got, name)
 					}
 				}
-				written := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: overwrite}}, disk{})
+				written := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: overwrite}}, failing(nil))
 				if written > 0 && slices.Contains([]string{"chtimes", "chmod", "syncFile", "rename", ""}, call) {
 					t.Errorf("step %d (%s) lost %d pieces", step, call, written)
 				}
@@ -97,7 +97,7 @@ func TestARerunThatFailsAtEveryStepLosesNothing(t *testing.T) {
 				return map[bool]error{true: syscall.EIO}[calls.Add(1) >= step]
 			}})
 			stopped = err != nil
-			if written := p.mustReceive(t, out, Options{}, disk{}); written > 0 {
+			if written := p.mustReceive(t, out, Options{}, failing(nil)); written > 0 {
 				t.Errorf("after %s, step %d lost %d pieces", first, step, written)
 			}
 			expect(t, out, p.files)
