@@ -29,5 +29,5 @@ A router counts as found only if an open connection was heard 4 s after the dial
 | Real processes, 34 MB | stopped by the timeout | 4.3 to 7.6 s in 54 receives; 10.6 and 15 s in two |
 | `batonlab seeded receive-fast-small-router --seeds 40` | 31 fail, and 8 take 34 to 74 s | all end within 19 s |
 
-The two slow ones stood still at the file list, as the run in CI did. Only that lot's few holders are dialled then, which is too few to tell a router from dead relays, so the search begins only when the receive tries to rebuild the lot. I left that: a lower threshold would narrow a receive to a few connections whenever most holders have died. No tester has tried this change.
+The two slow ones stood still at the file list, as the run in CI did. Only that lot's few holders are dialled then, which is too few to tell a router from dead relays, so the search begins only when the receive tries to rebuild the lot. I left that: a lower threshold would narrow a receive to a few connections whenever most holders have died. No tester has tried this change. [A later fix](../chance-failures-in-scripts-and-units.md#a-receive-that-stood-still-behind-a-small-router) shortens that wait without a lower threshold.
 
