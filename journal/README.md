@@ -227,6 +227,7 @@ These are gone, but their lessons shaped the present one.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [chance-failures](chance-failures.md): tests that failed now and then, with each one's rate, cause and fix, and how to find thin margins.
+- [chance-failures-in-the-page](chance-failures-in-the-page.md): cases that shared a network, steps that did not wait, and what random delays found.
 - [chance-failures-end-to-end](chance-failures-end-to-end.md): races between the tests of whole networks, a write that lands late, a sync of a whole disk, and the suspects that were cleared.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
 - [chance-failures-in-scripts-and-units](chance-failures-in-scripts-and-units.md): why a receive stood still behind a small router, races in unit tests, and the margins of the scripts.
