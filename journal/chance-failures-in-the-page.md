@@ -9,12 +9,12 @@ A cause that has no rate below is from that reading, and was not reproduced.
 
 The cases of 25 tests of the page ran in a map's order, on one network and in one browser. The words came from the row of
 another case, which receives only a part. Go walks a small map from a random start, and that case follows this one in the
-source, so it came first in about one run of eight.
+source, so it should come first in about one run of eight.
 
 | Option | Verdict |
 |---|---|
 | A fixed order | One order is tested, but an earlier row can still satisfy a later case's wait, and `-run` changes the state |
-| Look only at the case's own row | Mends one call of about fifty |
+| Look only at the case's own row | Mends one call, and each new one must remember it |
 | **A network and a browser for each case** | Chosen. It also deletes the copied homes and their linked journals |
 
 The guess was that this would cost much CPU. One test of seven cases took 37.5 s of it before and 38.1 s after, in one run each.
@@ -63,7 +63,7 @@ Each disturbance was a throwaway overlay of the build, or a wrapper, and ran onc
 |---|---|---|
 | Each request of the page and its answer wait up to 0.3 s, one in ten up to 1.5 s; the list's save three times that | `page` | Only a wait that had just been added: at 2 kB/s a send names no recipient within two minutes |
 | The same, five times | The earlier tests of links for browsers and of changed contacts | Nothing. Late answers hide the fault of `sendFromPage` |
-| Each synced write waits up to 0.2 s, one in forty up to 2.5 s, and processes are stopped for up to 2.5 s at random | `views`, `studio`, `hooks`, `doors`, `houses`, and `page` with Chromium stopped too; without their seven longest tests | Nothing |
+| Each synced write waits up to 0.2 s, one in forty up to 2.5 s, and processes are stopped for up to 2.5 s at random | `views`, `studio`, `hooks`, `doors`, `houses`, and `page` with Chromium stopped too; without seven long tests | Nothing |
 
 Reading found nothing in `dailies`, `endpoints`, `outside` and `windows`, in the real browsers' steps, or in ports, dates and seeds.
 What stays is that a query gives up after 11 s, so any test in real time fails on a machine that stalls for that long.
