@@ -19,49 +19,49 @@ import (
 
 func TestAStoreThatIsSwappedForAnEmptyFolder(t *testing.T) {
 	long.Only(t)
-	t.Parallel()
-	r := newRig(t, 3600)
-	r.Network.Timers.Scrub = 1
-	a := r.add(nil)
-	p := r.parcel(2, 1, 2, 4096, 1)
-	p.store(0, a)
-	check(t, p.hold(a, 1))
-	away := a.StoreDir + ".away"
-	unmount := func() { check(t, errors.Join(os.Rename(a.StoreDir, away), os.Mkdir(a.StoreDir, 0o700))) }
-	mount := func() {
-		if made, _ := os.ReadDir(a.StoreDir); len(made) > 0 {
-			t.Fatalf("the relay created %v", made)
+	inFakeTime(t, 3600, func(t *testing.T, r *rig) {
+		r.Network.Timers.Scrub = 1
+		a := r.add(nil)
+		p := r.parcel(2, 1, 2, 4096, 1)
+		p.store(0, a)
+		check(t, p.hold(a, 1))
+		away := a.StoreDir + ".away"
+		unmount := func() { check(t, errors.Join(os.Rename(a.StoreDir, away), os.Mkdir(a.StoreDir, 0o700))) }
+		mount := func() {
+			if made, _ := os.ReadDir(a.StoreDir); len(made) > 0 {
+				t.Fatalf("the relay created %v", made)
+			}
+			check(t, errors.Join(os.Remove(a.StoreDir), os.Rename(away, a.StoreDir)))
 		}
-		check(t, errors.Join(os.Remove(a.StoreDir), os.Rename(away, a.StoreDir)))
-	}
 
-	unmount()
-	refused(t, "a piece for a reserved lot", wire.Unavailable, p.put(a, 1, 0))
-	refused(t, "a new lot", wire.Unavailable, p.hold(a, 2))
-	refused(t, "a read", wire.Unavailable, p.read(a, 0))
-	_, err := p.ask(a, 0)
-	refused(t, "an audit", wire.Unavailable, err)
-	_, err = p.ask(a)
-	refused(t, "a probe", wire.Unavailable, err)
-	if s := a.status(); !strings.Contains(s.Trouble, "store is missing") || s.Free != 0 {
-		t.Errorf("the status is %+v", s)
-	}
-	mount()
-	check(t, p.read(a, 0))
-	eventually(t, "it takes lots again", func() bool { return a.status().Trouble == "" })
-	p.store(1, a)
-	if s := a.status(); s.Lost != 0 || s.Lots != 2 {
-		t.Errorf("the status is %+v", s)
-	}
+		unmount()
+		refused(t, "a piece for a reserved lot", wire.Unavailable, p.put(a, 1, 0))
+		refused(t, "a new lot", wire.Unavailable, p.hold(a, 2))
+		refused(t, "a read", wire.Unavailable, p.read(a, 0))
+		_, err := p.ask(a, 0)
+		refused(t, "an audit", wire.Unavailable, err)
+		_, err = p.ask(a)
+		refused(t, "a probe", wire.Unavailable, err)
+		if s := a.status(); !strings.Contains(s.Trouble, "store is missing") || s.Free != 0 {
+			t.Errorf("the status is %+v", s)
+		}
+		mount()
+		check(t, p.read(a, 0))
+		eventually(t, "it takes lots again", func() bool { return a.status().Trouble == "" })
+		p.store(1, a)
+		if s := a.status(); s.Lost != 0 || s.Lots != 2 {
+			t.Errorf("the status is %+v", s)
+		}
 
-	a.stop()
-	unmount()
-	if _, err := nodedir.Open(a.Dir); !errors.Is(err, nodedir.ErrNoStore) {
-		t.Errorf("a start without the store: %v", err)
-	}
-	mount()
-	a.start()
-	check(t, errors.Join(p.read(a, 0), p.read(a, 1)))
+		a.stop()
+		unmount()
+		if _, err := nodedir.Open(a.Dir); !errors.Is(err, nodedir.ErrNoStore) {
+			t.Errorf("a start without the store: %v", err)
+		}
+		mount()
+		a.start()
+		check(t, errors.Join(p.read(a, 0), p.read(a, 1)))
+	})
 }
 
 func TestADiskThatIsFullOrReadOnlyAndThenWell(t *testing.T) {
