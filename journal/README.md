@@ -229,6 +229,7 @@ These are gone, but their lessons shaped the present one.
 - [chance-failures](chance-failures.md): tests that failed now and then, with each one's rate, cause and fix, and how to find thin margins.
 - [chance-failures-in-the-page](chance-failures-in-the-page.md): cases that shared a network, steps that did not wait, and what random delays found.
 - [chance-failures-end-to-end](chance-failures-end-to-end.md): races between the tests of whole networks, a write that lands late, a sync of a whole disk, and the suspects that were cleared.
+- [chance-failures-in-the-roles](chance-failures-in-the-roles.md): a relay that signed for one lot in each sync, a drain whose end was missed, and tests that raced a limit of seconds.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
 - [chance-failures-in-scripts-and-units](chance-failures-in-scripts-and-units.md): why a receive stood still behind a small router, races in unit tests, and the margins of the scripts.
 - [fewer-scripts](fewer-scripts.md): why the bugs' scripts failed by chance, their prelude, and the Go test that took the place of each dropped one.
