@@ -67,7 +67,7 @@ That refusal showed another fault. A failed upload also ended the reads of the e
 
 Both ran at a load of 110 to 210 on 32 cores.
 
-- `shrinking-network-loses-data-beside-third-copies` fails three times of three, once with the program of commit b20c0f6c: the operator is told only when a lot has one copy. Its packages of 31 MB now have 21 lots of 2 MB, on relays of 30 MB. With 13 relays each holds 14 lots, and seven lots stay short, though the room seems enough for 3.1 copies. So the alert probably counts remainders that take no lot, which would matter little on real disks. That was not traced. With packages of 34.1 MB, which have small lots again, and relays of 33 MB, the script passed. It is listed as open, and unchanged.
+- `shrinking-network-loses-data-beside-third-copies` fails three times of three, once with the program of commit b20c0f6c: the operator is told only when a lot has one copy. Its packages of 31 MB now have 21 lots of 2 MB, on relays of 30 MB. With 13 relays each holds 14 lots, and seven lots stay short, though the room seems enough for 3.1 copies. So the alert probably counts remainders that take no lot, which would matter little on real disks. That was not traced. With packages of 34.1 MB, which have small lots again, and relays of 33 MB, the script passed. It was [mended later](shrinking-network.md#whole-lots).
 - `wrong-uplink-starves-repair` gave repair 78, 78 and 79% at a quarter, a half and once the declared rate, and recipients 19%. At twice the rate one run gave 47 and 33%, with the line often idle, and a second 75 and 20%.
 
 ## A test of these fixes

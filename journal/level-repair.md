@@ -97,9 +97,24 @@ A third model read that fix and its new test, and found no fault. The test deman
 
 One lead is untried: where a sixth of the volunteers are fast and empty and the rest slow and full, some windows may have nobody under the level. Their lots would keep a stray as the third copy.
 
+## With measured lines
+
+The simulator now has each relay test its line [by the daemon's rule](measured-lines.md#a-router-that-shows-no-queue), in the worst case: no router shows a queue, so a relay overstates for its first hour. These runs are HALF with eight keepers on fresh seeds, and all but the first have `--overstated 2` in place of `--link-scale`. Cells are the deliveries lost, and the worst stripe.
+
+| Relays declare | 6501 | 6502 | 6503 | 6504 | 6505 | 6506 | Promised at first |
+|---|---|---|---|---|---|---|---|
+| their true speed | 0; 2 | 0; 10 | 0; 5 | 0; 1 | 0; 3 | 0; 12 | 79 to 89 TB |
+| twice that, and test | 0; 5 | **4**; 18 | 0; 4 | 0; 2 | 0; 3 | 0; 10 | 90 to 92 TB |
+| the same, but a quarter never test (`--lying 0.25`) | 0; 7 | **5**; 19 | 0; 10 | | | | 102 to 119 TB |
+| the same, and none tests (`--lying 1`) | 0; 10 | | | | | | 146 TB |
+
+With `--keepers 1 --stand-in --seed 6371`, testing takes the loss from 5 deliveries to none, the worst stripe from 17 to 2, and the promise from 154 to 96 TB.
+
+**Wrong guess:** that an hour was soon enough, from that one seed. Seed 6502 slides for 66 hours before its first loss. It promises 94 TB, where true speeds allow 88 and already leave a stripe short of 10 lots. The untested twentieth of the relays probably makes the difference; that was not traced. So the goal is met only where relays know their lines, which busy ones learn within a minute behind a router that queues. An earlier test, or less admission, was not tried.
+
 ## What is left
 
-- **Lines that are believed to be twice as fast as they are** still lose: 5 deliveries with `--link-scale 1 --overstated 2 --keepers 1 --stand-in --seed 6371`. Admission then promises 154 TB. Their copies need 15.4 TB an hour, of the 12.6 that repair gets beside a crowd, and two copies alone would need 10.3 before any rebuild. Real relays [measure their lines](measured-lines.md) once those queue, which gives HALF. The simulator leaves that out.
+- **Lines that are believed to be twice as fast as they are** lose: 5 deliveries with `--link-scale 1 --overstated 2 --lying 1 --keepers 1 --stand-in --seed 6371`. Admission then promises 154 TB. Their copies need 15.4 TB an hour, of the 12.6 that repair gets beside a crowd, and two copies alone would need 10.3 before any rebuild. No node checks another's speed, so that is a limit if relays lie.
 - Lots were 8 to 32 times too large in all these runs. That makes rebuilds slower than they are, and stripes fewer.
 - Networks of 64 volunteers or fewer got neither the level nor the lower limit.
 - The order of repair is unchanged. A relay still knows three precedences, and not how near each stripe is to loss.

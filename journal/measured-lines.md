@@ -47,10 +47,25 @@ A model that wrote none of this tried it on real processes.
 
 A test kept to `--upload-limit`, and worked with peers of f6dab36.
 
+## A router that shows no queue
+
+The simulator [lost deliveries](level-repair.md#with-measured-lines) if every relay declared twice its speed and none noticed. A model checked whether real relays can fail to notice. Two holders on lines of 20 Mbit/s declared 40, and twelve empty relays copied from them, in the setting of `wrong-uplink-starves-repair`. The machine was overloaded, and that can pass for a queue.
+
+| The router's queue; the load | Each holder was tested after |
+|---|---|
+| 100 ms; repair alone, twice | 28, 14, 45 and 43 s |
+| 5 ms; repair and four recipients | 125 and 100 s |
+| 2 ms; repair alone | 119 s, and **not in 240 s** |
+
+So they can. The kernel had no fair queue to try.
+
+A declared speed is now also doubted once the relay has run for an hour and moved 1 GB, and has never sent at four fifths of that speed. That takes up the table's "daily test", but spares relays that are idle or have proved their line. It costs at most 100 MB a day. Among fewer than 16 volunteers the rule is off, since a test there may measure the peers. The hour and the 16 were chosen, not tuned. A line of over 500 Mbit/s may now be underrated even with `--uplink` (reasoned).
+
+`TestADeclaredUplinkThatShowsNoQueueIsTestedAfterAnHour` runs the real relay on fake time, and fails without the rule. The rule was not run on real processes.
+
 ## Not done
 
 - Among few volunteers, the peers bound the figure. Two with `--download-limit 2Mbit` made a far faster line count as 3.9 Mbit/s. With fewer than two fit peers there is no test. `--uplink` avoids both.
 - The downlink is not measured.
-- A fair-queueing router hides the queue from the witnesses, so too high an `--uplink` stands there. Leaving the flag out avoids that.
+- Among fewer than 16 volunteers, too high an `--uplink` stands behind a router that shows no queue. Leaving the flag out avoids that.
 - 100 MB last under a second at 1 Gbit/s, which a far peer's slow start fills. So such a line is underrated (reasoned).
-- The simulator still gives each relay its true speed as the declared one.

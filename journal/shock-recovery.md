@@ -59,7 +59,9 @@ These runs have [joint rebuilds](joint-rebuilds.md) and [the level](level-repair
 | 2,000; 300 | `--coarse 32`, seeds 6431 and 6432 | 0, 0 | 13, 14 | 17.4, 17.4 h | 6.6, 7.5 h | 9.8, 10.0 h |
 | 400; 60 | `--biggest 6TB --coarse 32`, seeds 6391 to 6393 | 0, 0, 0 | 9, 9, 8 | 11.8, 13.5, 12.6 h | 2.8, 6.0, 5.8 h | 4.8, 6.6, 7.1 h |
 
-A run of the peak takes 19 minutes of CPU, and a third seed was not run. Its margin is two or three lots, and true lots would make 32 times as many stripes.
+Seed 6433, and 6431 again, ran on commit 31173ad3, where repair weighs relays by volunteer. They lost nothing. Their worst stripes lacked 14 and 13 lots, the backlog was made good in 18.3 and 16.9 hours, and admission reopened after 9.8 and 9.5.
+
+A run of the peak takes 19 to 29 minutes of CPU. Its margin is two or three lots, and true lots would make 32 times as many stripes.
 
 On seed 6213 of the first table, an early build of both changes cut the backlog's time from 22.4 to 13.8 hours, the brake from 14 to 10.3, and the day's repair from 534 to 324 TB.
 

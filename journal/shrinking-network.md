@@ -135,3 +135,41 @@ Liars can keep the last resort from being used, which is no worse than before. T
 So these rules bear a shrinking within hours down to room for about two copies, and only just. Putting no rebuild off during a shortage did not help: the worst stripes lacked 16, 15 and 13 lots at 0.4, and all three runs lost deliveries at 0.5.
 
 That is a bound of the rules, and not shown to be one of physics. With room for c copies, at least 2 - c of the lots have one, whatever makes way. At 1.8 that is a fifth, so at 5% churn a stripe of 96 loses a lot each hour, and its parity lasts about 16 hours unless rebuilds get room (reasoned). In the first 12 hours only deleting could make that room, and a relay can't yet tell the shortage from a night's outage.
+
+### What stops it at 1.8 copies
+
+**Wrong guess:** that the 12 hours are the cause. A model ran the same seeds with a wait of 30 minutes. Cells are the deliveries lost, and the worst stripes.
+
+| Room at the end | 12 hours | 30 minutes |
+|---|---|---|
+| 2.1 | 0, 0, 0; 15, 15, 13 | 0, 0, 0; 5, 9, 7 |
+| 1.8 | 2, 3, 2; first after 14 to 18 hours | 2, 2, 2; first after 16 to 21 hours |
+| 1.4 | 6, 6, 5 | 6, 6, 5 |
+
+The short wait widens the margin at 2.1 and saves no run. It would delete in a night's outage, so it was not kept.
+
+Nor is it these lines: repair moves 0.2 to 0.4 Gbit/s of over 20. Below two copies, second copies fill every disk, and a rebuild would have to delete one. No stripe then survives the loss of two volunteers, so the rule that keeps promise 1 forbids that. With disks of 20 GB this is a limit of the rule.
+
+With the peak's disks the lines set about the same bound (computed). A mean relay has 1.7 TB, and sends 189 GB an hour, of which repair gets 126 beside a crowd.
+
+| With full disks, room for 1.8 copies and 5% churn | For each relay |
+|---|---|
+| Second copies to make again | 76 GB an hour |
+| One joint rebuild of every stripe, which reads 80 of its 173 copies | 787 GB |
+| So each stripe's turn comes every | 16 hours, or 7 with no recipient at all |
+| Lots that a stripe loses meanwhile, of the 16 that it can spare | 15 on average, or 7 |
+
+With room for two copies no lot need be single, and the copies take 85 GB an hour.
+
+## Whole lots
+
+Packages of 31 MB came to have 21 lots of just over 2 MB, and the script failed: the operator was told only when a lot had one copy. Thirteen relays of 30 MB have 390 MB for the 381 promised, but take only 182 of the 189 copies. So no room was missing, and the 12 hours had not begun.
+
+Record nodes now count, for each size, the copies of that size and above against the disks' whole places. If those don't fit, the disks' ends count as promised. That is a necessary condition, so it never reports a shortage while the lots do fit, and it needs nothing new on the wire. It can still miss one with mixed sizes. Taking a lot off every disk was rejected, since it could delete on a network with room. The runs of `--shrink 0.4` above are unchanged.
+
+| Script, on real processes | Before | Now |
+|---|---|---|
+| Unchanged, with relays of 30 MB | right in 1 run, and three earlier ones failed | right in 5 of 8 |
+| With 35 MB, and a check that the operator is told once whole lots don't fit | fails that check, in 1 run | right in 10 of 10 |
+
+The three failures lost nothing, and the alert was in time. Nine relays of 30 MB have exactly 126 places for the 126 copies that the script demands, and one lot stayed at one copy beside another at three. Only a lot's lowest-ranked holder may give way, and it can't help if it holds the needy lot itself (reasoned). The script meant room for 2.5 copies there, and had lost it when the shape changed. So it was replaced: its relays have 35 MB, and its setup fails unless nine have room for 2.4 to 2.5 copies. It takes over six minutes, so it stays in `long.txt`.
