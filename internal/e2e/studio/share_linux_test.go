@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -80,7 +79,7 @@ func TestAFileThatIsLongerThanItsSizeIsRefused(t *testing.T) {
 
 func TestASendEndsThoughItsShareHangs(t *testing.T) {
 	s := newScene(t)
-	for code, timeout := range ct.InOrder(map[int]string{75: "15s", 130: "0"}) {
+	for code, timeout := range ct.InOrder(map[int]string{75: "2s", 130: "0"}) {
 		file := &oddFile{size: 20e6, length: 20e6, hangsAt: 10e6, answer: make(chan struct{})}
 		path := file.mount(t)
 		running := s.alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "1h", "--timeout", timeout)
@@ -90,7 +89,7 @@ func TestASendEndsThoughItsShareHangs(t *testing.T) {
 			if code == 130 {
 				ct.Check(t, running.Signal(syscall.SIGTERM))
 			}
-			ct.Eventually(t, 45*time.Second, func() error {
+			ct.Eventually(t, stepTimeout/4, func() error {
 				if said := running.Stderr(); !strings.Contains(said, "baton: interrupted") && !strings.Contains(said, "hint: check their drive or share") {
 					return errors.New("it has not given up: " + said)
 				}
