@@ -133,3 +133,21 @@ In the same delivery, two receives with one key began together, under `--keep 0`
 ## At 6fd8420d
 
 `calm` and `leases` ran once each, at a load of up to 152. `calm` was clean. `leases` broke "VE12 status has the latest version signed for" in 1 of 109 checks. Two members of a team had signed for versions 3 and 4. Each member's line and `signers` were right, but the team's own line now gives the version of the member whose id it shows, and the rule still wants the team's highest. The rule now reads the member's own line, which no teammate's receipt can satisfy.
+
+## Autosend and heal
+
+The profile `chores` kills `autosend` every few seconds while cards gain files and a person corrects one by hand. Beside that it deletes every copy of some lots, and has the sender or a recipient heal. Record nodes and relays have their usual faults.
+At the end it receives every version, and compares each with the states that its card has had. The model that wrote it had just written autosend's [rule for rivals](sending-by-itself.md#two-corrections-at-once), so it is not independent of that rule.
+
+Four runs of 60 to 120 s, at a load of up to 204 on 32 cores:
+
+| Run | Cards | Heals | Killed commands | Faults | Complaints |
+|---|---|---|---|---|---|
+| 1 | 4 | 6 | 26 | 27 | three about one heal. The rig's fault: its recipient had never collected the key, and rightly exited with 3. She now receives first |
+| 2 | 12 | 10 | 73 | 47 | three about one card. **The product, and mended**: after an interrupted cancel, autosend took its own upload for a rival, and held the card |
+| 3, with that fix | 9 | 9 | 97 | 47 | two about one heal, which died of SIGHUP while the rig had paused it, and so was not run again. The shell that had started the rig ended in that second. We infer that cause, and did not repeat it |
+| 4 | 22 | 10 | 84 | 40 | one upload was left behind. **The product, and [open](../docs/known-issues.md)**: a stop interrupted the cancel of a changed card's upload. The next send warns, leaves it and starts anew. The card arrived. The rule was left strict |
+
+No version had a wrong byte, no card went twice, and no excluded file was handed off after a person's correction. Every heal that ended with 0 had put each lot on a disk, and its delivery had the files.
+
+Not covered: the queue's order and limits, files with a writer, renamed cards, hash lists, and heals of corrections or by a deputy. No lies were planted for these rules, so only those that complained are known to be able to.

@@ -127,8 +127,8 @@ The record takes two corrections of one version, and the later send only warns. 
 | Before the handoff, check that the version is not marked as replaced | Not enough. Autosend would overtake a person's upload that is slower, or was killed |
 | Look at the whole series before the upload, and again just before the handoff | Chosen. Any other correction that is not cancelled stops it |
 
-If the person's version is handed off, autosend cancels its upload and judges the card anew, so `by_hand` names the file. A restart after a kill does the same. If hers is unfinished, the card is held as `rival` and the upload is kept, so it resumes if she cancels or consents. An upload of hers that has lapsed still counts, or time alone would let the file out. Autosend's own earlier upload is no rival while a note names it.
+If the person's version is handed off, autosend cancels its upload and judges the card anew, so `by_hand` names the file. A restart after a kill does the same. If hers is unfinished, the card is held as `rival` and the upload is kept, so it resumes if she cancels or consents. An upload of hers that has lapsed still counts, or time alone would let the file out. Autosend's own uploads are no rivals. At first it knew only the last of them, and [the independent check](independent-check.md#autosend-and-heal) found a card held against an earlier one whose cancel had been interrupted. The card's note now lists all since the last handoff.
 
-`internal/e2e/dailies/rival_test.go` has nine cases in fake time. Seven fail without the rule, and the other two show that autosend does not hold a card against itself.
+`internal/e2e/dailies/rival_test.go` has eleven cases in fake time. Seven fail without the rule, and the other four show that autosend does not hold a card against itself.
 
 One order is left. If her version gets on record only after autosend's last look, as when she is still scanning, autosend's goes first. Her send is then refused or warned, and while both stand, the card's next correction is held as `rival`. The price of the rule is two more reads of the series for each correction.

@@ -5,6 +5,7 @@ import collections, csv, io, json, os, re, sys
 from members import MemberRules
 from newer import EDITS, NEVER, RECEIPT_LIFE, SLACK, NewerRules, fewest, result, when
 from outside import BrowserRules
+from unattended import UnattendedRules
 
 VIEWS, KEEPERS_LAG = ("status", "delivery", "proof", "report"), 120
 
@@ -43,7 +44,7 @@ class Delivery:
         return [op for op in self.ops if op["cmd"] == cmd]
 
 
-class Checker(NewerRules, MemberRules, BrowserRules):
+class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
     def __init__(self, entries):
         self.broken, self.checked, self.places = [], collections.Counter(), collections.defaultdict(list)
         self.by = collections.defaultdict(list)
@@ -121,6 +122,7 @@ class Checker(NewerRules, MemberRules, BrowserRules):
         self.reruns()
         self.proofs()
         self.watches()
+        self.chores()
         return self
 
     def command(self, op):
@@ -615,6 +617,8 @@ def main(folders):
         if (peak := max([entry["load"] for entry in checker.by["load"]], default=0)) > 2 * os.cpu_count():
             print(f"{folder}: the machine's load reached {peak:.0f}, so repeat the run if a rule about time is broken")
         totals["requests"].update(f"{op['cmd']} around a withdrawal" for op in checker.by["member"])
+        totals["requests"].update(op["step"] for op in checker.by["chore"])
+        totals["clients"].update("killed" for op in checker.by["chore"] if "signal" in op)
         totals["rules"] += checker.checked
         for op in checker.ops:
             totals["requests"][op["cmd"] + "".join(" " + a for a in op["args"] if a in ("--node", "--wait", "--only", "--browser"))

@@ -6,6 +6,7 @@ from random import choice, random as chance, uniform
 from cluster import BATON, CLIENT_GID, REGIONS, WALLED_GID, Cluster, History, Nemesis, together, tree
 from members import Withdrawal
 from outside import Bucket
+from unattended import USERS, Dailies, Healing
 
 SENDERS, PEOPLE, WATCHERS = ["s0", "s1", "s2"], [f"p{i}" for i in range(8)], ["w0", "w1"]
 DEPUTIES = ["d0", "p7"]  # the second is a recipient too
@@ -16,6 +17,8 @@ LONGEST = 150  # seconds, after which a command counts as hung
 
 
 class Driver:
+    mark = MARK
+
     def __init__(self, options):
         self.o, self.root = options, os.path.abspath(options.out) + "/work"
         os.makedirs(self.root)
@@ -24,7 +27,7 @@ class Driver:
         with open(self.hook, "w") as hook:
             hook.write('#!/bin/sh\nprintf "%s\\t%s\\n" "$(date +%s.%N)" "$(cat)" >> "$HOOK_LOG"\n')
         os.chmod(self.hook, 0o755)
-        self.c = Cluster(self.root, options, SENDERS + PEOPLE + WATCHERS + ["d0", "stranger"], self.history)
+        self.c = Cluster(self.root, options, SENDERS + PEOPLE + WATCHERS + ["d0", "stranger"] + USERS, self.history)
         self.stories, self.bucket = [], options.buckets and Bucket(self.root)
         self.lag = subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/lag.py", str(LAG_PORT)])
 
@@ -91,11 +94,11 @@ class Driver:
     def hooked(self, user, args, log, **more):
         return self.run(user, args + ["--exec", self.hook], env={"HOOK_LOG": log}, **more)
 
-    def log_hooks(self, log, **facts):
+    def log_hooks(self, log, kind="hook", **facts):
         for line in open(log) if os.path.exists(log) else []:
             at, _, event = line.rstrip("\n").partition("\t")
             if event.endswith("}"):
-                self.history.log("hook", at=float(at), event=json.loads(event), **facts)
+                self.history.log(kind, at=float(at), event=json.loads(event), **facts)
 
     def watch(self, user, once=False):
         def files(op):
@@ -125,7 +128,7 @@ class Driver:
 
     def tell_story(self):
         plot = choice(self.o.stories.split(","))
-        {"series": Version, "rotten": Rotten, "request": Request, "loan": Loan, "withdrawal": Withdrawal}.get(plot, Story)(self, plot).play()
+        {"series": Version, "rotten": Rotten, "request": Request, "loan": Loan, "withdrawal": Withdrawal, "dailies": Dailies, "heal": Healing}.get(plot, Story)(self, plot).play()
 
     def main(self):
         faults = Nemesis(self.c, self.stop, self.o.faults.split(","), self.o.rest).threads()
