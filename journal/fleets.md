@@ -105,6 +105,22 @@ The 14 slowest runs were all by users of 2 Mbit/s, with a delivery of 73 MB on 1
 The promise lets a query go on while its answers are still arriving, which the checker does not look at. So it may be stricter than the promise here. I changed neither, and the three stand as found.
 The cause is in the program either way: 73 MB lies on 115 relays.
 
+A second reader, a model that wrote neither the program nor the checker, found **no broken promise: the checker's limit is stricter than the promise**. [The promise](../docs/design/promises.md) is that a query gives up after 11 s unless its answers are still arriving. The 15 s are the checker's own allowance, and some comments in the code still call them promised.
+Past 11 s, `custody` goes on only while holders answer within 3 s of each other, or for the time that its bytes need. A failed call counts as no answer.
+
+The reader did not see the fleet's logs, and repeated the case on one busy machine: 40 MB on 40 relays, through a proxy that limits what the user receives. Each line is one run.
+
+| The line | The last byte came | It ended | Verdict |
+|---|---|---|---|
+| 250 kB/s | 3.7 s | 3.8 s | `safe` |
+| 80 kB/s | 11.9 s | 12.1 s | `safe` |
+| 60 kB/s, twice | 15.3 and 17.5 s | 15.4 and 17.6 s | `safe` |
+| 50 kB/s | 15.8 s | 15.9 s | `unknown`, with 29 silent holders |
+| 60 and 80 kB/s, cut at 12 s | 12.0 s | 16.3 and 16.4 s | `unknown` |
+
+A holder costs about 24 kB, so 115 of them keep a line of 2 Mbit/s busy for 11 s or more. Ending at 15 s would only turn a true `safe` into `unknown`. After a cut it ended in 4.4 s, and the time beyond the 3 s was not traced.
+Neither side was changed, and the three complaints stand. The checker could tell such a run from a hang only if the history said when answers arrived.
+
 ### The restart
 
 All 336 living relays were killed at once, and started 5 s later. Meanwhile 90 users of 20 Mbit/s or more sent 1 MB each, over one minute.
