@@ -52,7 +52,7 @@ A new case holds a poll's answer back until after the revocation. It fails witho
 | An error comes during a click | 2 s from press to release | No limit |
 | A link of 1 s must be printed before it lapses | 1 s | Fake time |
 | A webhook fails before `--timeout` | 4 s | 30 s |
-| A share hangs before `--timeout` | 2 s | 15 s |
+| A share hangs before `--timeout` | 2 s | 2 s again. It was raised to 15 s and put back, since this is a fault test that never failed |
 | Five receives of a symlink, which sync the whole disk | 2 minutes | They go into memory |
 
 ## Methods
