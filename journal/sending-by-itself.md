@@ -113,7 +113,10 @@ Another model read that change, and a test of each suspicion showed three more w
 | One version's patterns are lost, and a person consents to that | the consent ended the check | the known patterns are still checked |
 | A version by hand, one by autosend, and one by hand without `--exclude` | autosend's had no patterns to inherit | it passes on those that match nothing, and notes them with the begun upload for its resume. The card's note still decides the holds |
 
-A consent to an excluded folder also covers the files that it gains later. From reading alone: a card that goes anew as a first delivery heeds no earlier patterns. That happens if it is renamed and is to go to further people, or is renamed and changed on a drive without birth times.
+A consent to an excluded folder also covers the files that it gains later.
+
+A card that was renamed, and was to go to further people, went anew as a first delivery and heeded no earlier patterns. Each send now also heeds the versions by hand under the card's former names. They are looked up every time, since copying them into the new note would need one more stored field.
+My first version took autosend's own corrections after a rename for a person's; a series that the card's own delivery continues is now left to its own note. A card that is renamed and changed on a drive without birth times can't be told from a new one, which is a limit.
 
 ## Two corrections at once
 
