@@ -4,8 +4,12 @@ package browser
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"flag"
 	"fmt"
+	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -77,6 +81,8 @@ func BenchmarkSave(b *testing.B) {
 			size := *megabytes * 1e6
 			path, _ := ct.Package(b, map[string]int{"folder": *frames}[kind], size, 1)
 			p := send(b, c, path, []string{"North"}, "--browser", "--copies", "1")
+			sent := digest(b, path)
+			ct.Check(b, os.RemoveAll(path)) // a third copy of 20 GB may not fit
 			defer func() { ct.Check(b, p.alice.Run(b.Context(), "cancel", p.Delivery).Err()) }()
 			u, out := behind(b, browser, gigabit), b.TempDir()
 			u.newTab(p.Links[0].Link)
@@ -86,52 +92,115 @@ func BenchmarkSave(b *testing.B) {
 				u.driver.(*chromium).willPick(out)
 				label, transferred = "Save into a folder…", "Reading the files back"
 			}
-			before, peak := u.browser().usage(), u.browser().watchMemory()
+			before, samples := u.browser().usage(), u.browser().watchMemory()
 			u.push(label)
 			began := time.Now()
 			u.see(transferred)
 			b.ReportMetric(float64(size)/1e6/time.Since(began).Seconds(), "MB/s")
-			after := u.browser().usage()
+			after, arrived := u.browser().usage(), time.Now()
 			if kind == "file" {
 				saved = u.downloaded(filepath.Base(path), size)
 				u.chooseFile(saved)
 			}
 			u.see("Saved and signed")
 			b.ReportMetric(time.Since(began).Seconds()/(float64(size)/gigabit), "stretch")
-			b.ReportMetric(float64(peak())/1e6, "peak-MB")
-			all, busiest := after.since(before)
-			b.ReportMetric(all/(float64(size)/1e9), "cpu-s/GB")
-			b.ReportMetric(busiest/(float64(size)/1e9), "thread-s/GB")
+			b.ReportMetric(time.Since(arrived).Seconds(), "s-to-read-back")
+			reportMemory(b, samples())
+			reportCPU(b, before, after, float64(size)/1e9)
 			ct.Check(b, ct.Want("a receipt", p.signed(b, p.Links[0]), true))
-			ct.Check(b, sameFiles(path, saved))
+			ct.Check(b, ct.Want("the digest of what was saved", digest(b, saved), sent))
 		})
 	}
 }
 
+// digest covers names and bytes, since a browser keeps no modes or times.
+func digest(b *testing.B, root string) string {
+	hash := sha256.New()
+	ct.Check(b, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(hash, "%q %v", strings.TrimPrefix(path, root), entry.Type())
+		if entry.IsDir() {
+			return nil
+		}
+		file := ct.Must(os.Open(path))(b)
+		defer file.Close()
+		_, err = io.Copy(hash, file)
+		return err
+	}))
+	return fmt.Sprintf("%x", hash.Sum(nil))
+}
+
+// reportMemory shows whether the memory stays level, and which processes hold it.
+func reportMemory(b *testing.B, samples []usage) {
+	byTotal := func(x, y usage) int { return cmp.Compare(sum(x.megabytes), sum(y.megabytes)) }
+	var course []int
+	for part := range slices.Chunk(samples, (len(samples)+9)/10) {
+		course = append(course, int(sum(slices.MaxFunc(part, byTotal).megabytes)))
+	}
+	peak := slices.MaxFunc(samples, byTotal).megabytes
+	b.ReportMetric(sum(peak), "peak-MB")
+	b.Logf("peak MB in each tenth of the time: %v; by process: %s", course, largest(peak))
+}
+
+func reportCPU(b *testing.B, before, after usage, gigabytes float64) {
+	cost := map[task]float64{}
+	for thread, seconds := range after.seconds {
+		cost[thread] = (seconds - before.seconds[thread]) / gigabytes
+	}
+	b.ReportMetric(sum(cost), "cpu-s/GB")
+	b.Logf("s/GB by thread: %s", largest(cost))
+}
+
+// A task is a process or a thread.
+type task struct{ id, name string }
+
+func sum(of map[task]float64) (all float64) {
+	for _, amount := range of {
+		all += amount
+	}
+	return all
+}
+
+func largest(of map[task]float64) string {
+	tasks := slices.SortedFunc(maps.Keys(of), func(x, y task) int { return cmp.Compare(of[y], of[x]) })
+	var words []string
+	for _, t := range tasks[:min(len(tasks), 5)] {
+		words = append(words, fmt.Sprintf("%s %.4g", t.name, of[t]))
+	}
+	return strings.Join(words, ", ")
+}
+
 // A usage is what all processes of a browser have used.
 type usage struct {
-	seconds map[string]float64 // of CPU, by thread
-	bytes   int64              // that no file backs
+	seconds   map[task]float64 // of CPU, by thread
+	megabytes map[task]float64 // that no file backs, by process
+}
+
+// statOf returns the fields of proc_pid_stat(5) from the third on, or none if the task has ended.
+func statOf(dir string) (task, []string) {
+	stat, _ := os.ReadFile(filepath.Join(dir, "stat"))
+	end := bytes.LastIndexByte(stat, ')')
+	id, name, _ := strings.Cut(string(stat[:max(end, 0)]), " (")
+	return task{id, name}, strings.Fields(string(stat[end+1:]))
 }
 
 func (r *remote) usage() usage {
-	u := usage{seconds: map[string]float64{}}
-	fieldsOf := func(dir string) []string { // of proc_pid_stat(5), from the third on
-		stat, _ := os.ReadFile(filepath.Join(dir, "stat")) // it may have ended
-		return strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	}
-	processes, _ := filepath.Glob("/proc/[0-9]*")
-	for _, process := range processes {
-		if fields := fieldsOf(process); len(fields) < 13 || fields[2] != strconv.Itoa(r.process.Process.Pid) {
+	u := usage{map[task]float64{}, map[task]float64{}}
+	dirs, _ := filepath.Glob("/proc/[0-9]*")
+	for _, dir := range dirs {
+		process, fields := statOf(dir)
+		if len(fields) < 13 || fields[2] != strconv.Itoa(r.process.Process.Pid) {
 			continue
 		}
-		var size, resident, shared int64
-		statm, _ := os.ReadFile(filepath.Join(process, "statm"))
+		var size, resident, shared int
+		statm, _ := os.ReadFile(filepath.Join(dir, "statm"))
 		_, _ = fmt.Sscan(string(statm), &size, &resident, &shared)
-		u.bytes += (resident - shared) * int64(os.Getpagesize())
-		threads, _ := filepath.Glob(filepath.Join(process, "task", "*"))
-		for _, thread := range threads {
-			if fields := fieldsOf(thread); len(fields) > 12 {
+		u.megabytes[process] = float64((resident-shared)*os.Getpagesize()) / 1e6
+		threads, _ := filepath.Glob(filepath.Join(dir, "task", "*"))
+		for _, dir := range threads {
+			if thread, fields := statOf(dir); len(fields) > 12 {
 				own, _ := strconv.ParseFloat(fields[11], 64)
 				system, _ := strconv.ParseFloat(fields[12], 64)
 				u.seconds[thread] = (own + system) / 100
@@ -141,27 +210,20 @@ func (r *remote) usage() usage {
 	return u
 }
 
-func (u usage) since(before usage) (all, busiest float64) {
-	for thread, seconds := range u.seconds {
-		all, busiest = all+seconds-before.seconds[thread], max(busiest, seconds-before.seconds[thread])
-	}
-	return all, busiest
-}
-
-// watchMemory samples the browser's memory until peak is called.
-func (r *remote) watchMemory() (peak func() int64) {
-	result := make(chan int64)
+// watchMemory takes a sample each second, until samples is called.
+func (r *remote) watchMemory() (samples func() []usage) {
+	result := make(chan []usage)
 	go func() {
-		for most := int64(0); ; {
+		for taken := []usage{r.usage()}; ; {
 			select {
-			case result <- most:
+			case result <- taken:
 				return
 			case <-r.t.Context().Done():
 				return
 			case <-time.After(time.Second):
-				most = max(most, r.usage().bytes)
+				taken = append(taken, r.usage())
 			}
 		}
 	}()
-	return func() int64 { return <-result }
+	return func() []usage { return <-result }
 }
