@@ -103,6 +103,7 @@ func keepAKeyAndContacts(r *reader) {
 }
 
 func workUnattended(r *reader) {
+	ct.Check(r.t, os.Symlink(filepath.Join(r.t.TempDir(), "hook.sh"), r.path("hook.sh"))) // a container may run no program from memory
 	r.write("hook.sh", "#!/bin/sh\ncat >> events; echo >> events\n"+`env | sed -n "s/^\(BATON_[A-Z_]*\)=..*/$BATON_EVENT:\1/p" >> variables`+"\n")
 	r.keep("D", "delivery", r.sendToRevoked("alice send reel --to @crew --title Watched"))
 	r.all("dave send reel --to bob", "bob group add clients alice", "bob watch --from @clients --out ingest --mhl --exec ./hook.sh --once",
