@@ -115,7 +115,7 @@ Another model read that change, and a test of each suspicion showed three more w
 
 A consent to an excluded folder also covers the files that it gains later.
 
-A card that was renamed, and was to go to further people, went anew as a first delivery and heeded no earlier patterns. Each send now also heeds the versions by hand under the card's former names. They are looked up every time, since copying them into the new note would need one more stored field.
+A card that was renamed, and was to go to further people, went anew as a first delivery and heeded no earlier patterns. Each send now also heeds the versions by hand under the card's former names. They are looked up every time, and a first delivery copies them into its note. Without that copy, a new card under the old name erased them, as a second reader showed.
 My first version took autosend's own corrections after a rename for a person's; a series that the card's own delivery continues is now left to its own note. A card that is renamed and changed on a drive without birth times can't be told from a new one, which is a limit.
 
 ## Two corrections at once
