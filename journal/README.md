@@ -232,6 +232,7 @@ These are gone, but their lessons shaped the present one.
 - [chance-failures-in-the-roles](chance-failures-in-the-roles.md): a relay that signed for one lot in each sync, a drain whose end was missed, and tests that raced a limit of seconds.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
 - [chance-failures-in-scripts-and-units](chance-failures-in-scripts-and-units.md): why a receive stood still behind a small router, races in unit tests, and the margins of the scripts.
+- [chance-failures-second-reading](chance-failures-second-reading.md): whether the mended tests are as strict, what broke them on purpose, and the scheduler beside dead peers.
 - [fewer-scripts](fewer-scripts.md): why the bugs' scripts failed by chance, their prelude, and the Go test that took the place of each dropped one.
 - [review-of-converted-scripts](review-of-converted-scripts.md): whether the tests that replaced 200 scripts fail when their bugs are put back.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
