@@ -55,3 +55,5 @@ One run of the last row, with 32 gone, ended with neither program. Probably a st
 
 The page's tests and its change were only read. So were the paused nodes, the fixed orders and `TestUpgradeFromFormat1`. The new stories of the independent checker were not read.
 From reading alone: a card that goes anew under another name heeds a person's patterns, but not the files that she had cut or replaced without one.
+
+The model that wrote 361711ad then read f58f12fd, and found no fault.
