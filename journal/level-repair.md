@@ -110,7 +110,14 @@ The simulator now has each relay test its line [by the daemon's rule](measured-l
 
 With `--keepers 1 --stand-in --seed 6371`, testing takes the loss from 5 deliveries to none, the worst stripe from 17 to 2, and the promise from 154 to 96 TB.
 
-**Wrong guess:** that an hour was soon enough, from that one seed. Seed 6502 slides for 66 hours before its first loss. It promises 94 TB, where true speeds allow 88 and already leave a stripe short of 10 lots. The untested twentieth of the relays probably makes the difference; that was not traced. So the goal is met only where relays know their lines, which busy ones learn within a minute behind a router that queues. An earlier test, or less admission, was not tried.
+**Wrong guess:** that an hour was soon enough, from that one seed. Seed 6502 slides for 66 hours before its first loss. It promises 94 TB, where true speeds allow 88 and already leave a stripe short of 10 lots. So a test after ten minutes was tried, on these seeds and six fresh ones.
+
+| Test after | Runs that lose, of 12 | Worst stripes, 6501 to 6506 | 6511 to 6516 | Promised at first, on 6502 |
+|---|---|---|---|---|
+| **an hour** | 1: 4 deliveries on 6502 | 5, 18, 4, 2, 3, 10 | 9, 9, 2, 15, 2, 2 | 92 TB |
+| ten minutes | 1: 3 deliveries on 6502 | 2, 18, 8, 3, 3, 11 | 6, 9, 2, 11, 2, 1 | 89 TB |
+
+**Wrong guess:** that the untested relays make the difference. With ten minutes the network promises nearly what true speeds allow, and 6502 still loses. That is no clear gain, so the hour stays. It suggests that truly declared lines bear this surge only narrowly too, though none of their runs lost. Less admission is the next thing to try, and was not tried.
 
 ## What is left
 

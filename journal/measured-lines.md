@@ -59,7 +59,7 @@ The simulator [lost deliveries](level-repair.md#with-measured-lines) if every re
 
 So they can. The kernel had no fair queue to try.
 
-A declared speed is now also doubted once the relay has run for an hour and moved 1 GB, and has never sent at four fifths of that speed. That takes up the table's "daily test", but spares relays that are idle or have proved their line. It costs at most 100 MB a day. Among fewer than 16 volunteers the rule is off, since a test there may measure the peers. The hour and the 16 were chosen, not tuned. A line of over 500 Mbit/s may now be underrated even with `--uplink` (reasoned).
+A declared speed is now also doubted once the relay has run for an hour and moved 1 GB, and has never sent at four fifths of that speed. That takes up the table's "daily test", but spares relays that are idle or have proved their line. It costs at most 100 MB a day. Among fewer than 16 volunteers the rule is off, since a test there may measure the peers. The 16 was chosen, not tuned, and ten minutes in place of the hour [gained nothing clear](level-repair.md#with-measured-lines). A line of over 500 Mbit/s may now be underrated even with `--uplink` (reasoned).
 
 `TestADeclaredUplinkThatShowsNoQueueIsTestedAfterAnHour` runs the real relay on fake time, and fails without the rule. The rule was not run on real processes.
 

@@ -133,6 +133,9 @@ So a network of 64 to 400 volunteers takes 9% fewer package bytes than before. T
 |---|---|---|---|---|---|
 | f6dab36 | 66 | 1.026 times | 7 | 192 s | all |
 | This build | 102 | 1.027 times | 4 | 181 s | all |
+| Commit 25e09fd8, with the stores in memory | 102 | 1.007 times | 6 | 184 s | all |
+
+On that commit, `TestHalfOfAHundredRelaysVanishAndHealSavesTheDelivery` killed 50 of 100 real relays. `heal` uploaded 13 lots, and the recipient signed.
 
 ## A second model's test
 

@@ -67,7 +67,7 @@ On seed 6213 of the first table, an early build of both changes cut the backlog'
 
 That table's "closed for" misled: it added up all hours without room, also those in which the network was merely full again. No rule can reopen a full network before newcomers have replaced most of the third, and they come at 5% an hour. Admission reopens one to three hours after that, when the keepers are no longer behind. Its rule is unchanged.
 
-The region of half the relays was run again on seeds 6411 to 6413. Nothing was lost, and the worst stripes lacked 3, 3 and 2 lots.
+The region of half the relays was run again on seeds 6411 to 6413. Nothing was lost, and the worst stripes lacked 3, 3 and 2 lots. Commit 25e09fd8 gives the same.
 
 3% colluded against 6 TB for a week, this time with repair running: `collusion --colluders 60 --keepers 1 --stand-in --tick 5m --seeds 1 --seed 6421`. Nothing was lost, and the worst stripe had 11 lots with no honest copy. That is one seed, which took 15 minutes of CPU.
 
