@@ -222,6 +222,7 @@ These are gone, but their lessons shaped the present one.
 ## Testing and measuring
 
 - [baseline](baseline.md): the figures of the first working build, commit 1233a49.
+- [figures-of-format-3](figures-of-format-3.md): browsers at 20 GB and 170,000 files, the main job beside the baseline and f6dab36, and the model on fresh seeds.
 - [figures-up-to-f6dab36](figures-up-to-f6dab36.md): the last figure for each goal up to that release, with its method.
 - [earlier-figures](earlier-figures.md): the runs of earlier commits and for earlier goals, with their methods.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.

@@ -49,7 +49,7 @@ These runs had four cores of a quiet machine for the browser, 16 relays, files i
 | All the browser's CPU in s/GB | 32 to 38; 56 to 60 | 41 to 44; 52 to 59 |
 | Peak memory in GB | 0.9 to 1.0; 1.3 to 1.4 | 1.6; 1.9 to 2.0 |
 
-So the helpers gain about half in Chromium and nearly double Firefox, and cost memory. The goals of 106 and 75 MB/s are missed, and so is the prototype's speed. A third run of 8 GB did not end within its 190 s, set-up included. At a quarter of the speed, on the busy machine, Chromium's memory stayed between 0.75 and 1.0 GB for two minutes, so it seems to follow the rate and not the size. 40,000 files of 50 KB took 2.5 ms each, and 1.1 GB. Neither 20 GB nor 170,000 files were run.
+So the helpers gain about half in Chromium and nearly double Firefox, and cost memory. The goals of 106 and 75 MB/s are missed, and so is the prototype's speed. A third run of 8 GB did not end within its 190 s, set-up included. At a quarter of the speed, on the busy machine, Chromium's memory stayed between 0.75 and 1.0 GB for two minutes, so it seems to follow the rate and not the size. 40,000 files of 50 KB took 2.5 ms each, and 1.1 GB. 20 GB and 170,000 files were [run later](figures-of-format-3.md#browsers).
 
 ### What stands in the way
 
