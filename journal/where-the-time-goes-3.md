@@ -64,6 +64,11 @@ A recipient at 1 Gbit/s takes 0.8 cores, and with the tunnels its machine of fou
 
 Half the bandwidth was not run again. As before, nothing here measures lots of the true size, other deliveries beside this one, or anything that takes hours.
 
+## Did a transfer hang?
+
+The stopped run left that open, and the download scheduler and the relays' ledger have changed since. One machine can't carry 40 recipients at 1 Gbit/s, so it takes the same 150 again.
+The plan is two runs with seed 1, an ordinary build and then a timed one. Each ends by itself, and every user's log, progress and withheld CPU are saved as it goes.
+
 ## The table
 
 This is the lab's output for the first run, without the nodes' counters.
