@@ -2,6 +2,7 @@
 
 **The job took 1.18 times its limit. On the same machines, the release f6dab36 then took 1.33 times. A second run of today's program was slower than its first, and was stopped with no result.**
 In both finished runs the last recipients were on machines whose hosts withheld 31 to 56% of their CPU. So the earlier rise to 1.42 was most likely the machines'. The sender is 2 s slower than the release's.
+**[A later run](#did-a-transfer-hang) took 1.29 times its limit, and no transfer hung.** Its last recipient lost 57% of its CPU.
 
 ## The question
 
@@ -67,7 +68,35 @@ Half the bandwidth was not run again. As before, nothing here measures lots of t
 ## Did a transfer hang?
 
 The stopped run left that open, and the download scheduler and the relays' ledger have changed since. One machine can't carry 40 recipients at 1 Gbit/s, so it takes the same 150 again.
-The plan is two runs with seed 1, an ordinary build and then a timed one. Each ends by itself, and every user's log, progress and withheld CPU are saved as it goes.
+The plan was two runs with seed 1, an ordinary build and then a timed one, each to its own end. **Only the first took place.**
+
+It had commit 55067b26, fresh machines of the same sizes, and the stopped run's command. A shell wrapper copied each user's log to a file as it was written. A model ran and read it.
+**All 41 transfers ended, every download had the right bytes, and the checker found no broken promise in 44 commands.** No recipient's line was under 5% full for more than 2 s in a row.
+
+| | 31173ad3, timed, as above | 55067b26, ordinary |
+|---|---|---|
+| The whole, s; over the limit | 392; 1.18 | 427; **1.29** |
+| The same until 90% had finished | 368; 1.11 | 387; 1.17 |
+| The sender over its limit | 1.087 | 1.089 |
+| Its seconds lost to more bytes; to waiting | 6.1; 7.8 | 4.8; 7.9 |
+| Its CPU-seconds; share of its CPU withheld | 122; 5% | 159; 23% |
+| Recipients: half; 90%; last | 1.027; 1.116; 1.259 | 1.026; **1.234; 1.472** |
+| CPU withheld from them: mean; from the last | 13%; 31% | 15%; 57% |
+| Its correlation with their stretch | 0.85 | 0.92 |
+| Those that lost under a tenth: how many; median; last | 21; 1.020; 1.037 | 18; 1.022; 1.046 |
+| CPU-seconds of the median recipient | 128 | 148 |
+| One core encrypted and hashed, MB/s: the median machine | 1,604 | 1,120 |
+| Holders; what the crowd's bytes need on their uplinks | 404; 76 s | 391; 78 s |
+| Peak memory, MB: a client; a relay; a record node | 451; 211; 1,016 | 463; 211; 964 |
+
+**The tail is worse, and again follows the withheld CPU.** The last five recipients lost 32 to 57% of theirs. At two looks during the run, the last one was moving at 77 and 79 MB/s, with 60 and 58% withheld.
+The further CPU-seconds fit these machines' slower cores, but without the old program beside it this run can't show that. Nothing stood still, so there is no dump of goroutines.
+
+**A starved machine can explain the stopped run.** Here the lab had hashed the last download 457 s after the send began, and that run was stopped at 463 s. Its logs are gone, so this is no proof, and one run can't rule out a rare hang.
+
+**The timed run never began, by my mistake.** My script had each machine start it as soon as its own part of the first run ended. The first machine ended 5 s after the others, and meanwhile still answered for the first run.
+One machine got that run's network file and invite from it. Its `join` then waited for record nodes that were gone, and said so, while the other 149 machines waited for that one.
+I saw it after six minutes, when too little machine time was left for a run. The lab's meeting point does not tell one run from the next, and I did not change that.
 
 ## The table
 
