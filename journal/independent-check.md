@@ -151,3 +151,57 @@ Four runs of 60 to 120 s, at a load of up to 204 on 32 cores:
 No version had a wrong byte, no card went twice, and no excluded file was handed off after a person's correction. Every heal that ended with 0 had put each lot on a disk, and its delivery had the files.
 
 Not covered: the queue's order and limits, files with a writer, renamed cards, hash lists, and heals of corrections or by a deputy. No lies were planted for these rules, so only those that complained are known to be able to.
+
+## The check after the last fixes
+
+A model that wrote none of baton's code ran twelve profiles once each at commit ceb699e1, with two minutes of load, four at a time. It changed no rule and repeated no profile. Other work shared the 32 cores, at a load of up to 82.
+**No run lost data, leaked plaintext, gave a wrong file or took back a receipt.** Eight profiles were clean. The other four broke eight rules. One complaint shows a small gap in the product, which is open.
+
+| Profile | Deliveries | Commands | Faults | Verdict |
+|---|---|---|---|---|
+| `outside`: buckets and browsers | 67 | 2,525 | 62 | clean |
+| `chores`: autosend and heal | 25 to heal, and 7 folders of cards | 348 | 56 | clean |
+| `newer` | 36 | 1,317 | 56 | clean |
+| `ruin` | 50 | 1,310 | 34 | clean |
+| `epochs` | 50 | 1,697 | 31 | clean |
+| `seven`: two lying record nodes | 26 | 978 | 4 | clean |
+| `twofaced` | 41 | 1,465 | 27 | clean |
+| `withhold` | 40 | 1,407 | 11 | clean |
+| `leases` | 76 | 2,262 | 57 | two rules, about one delivery |
+| `rollout`: from f6dab36 | 97 | 2,444 | 51, with 14 upgrades | three rules, about two deliveries |
+| `blackout` | 63 | 2,169 | 72 | one rule, about one delivery |
+| `builders` | 60 | 2,172 | 25 | two rules, about two deliveries |
+
+The faults leave out 4,457 very short pauses, and the commands that were killed or paused. `stale`, `babble`, `contest`, `split`, `calm` and `upgrade` did not run, for lack of time. Nor did `selftest.py`.
+
+### The complaints
+
+| Profile and rule | Cause |
+|---|---|
+| `rollout`: "VE5 a version has the term that the earlier one had at its handoff", 39 of 394 | **The product, and open.** A correction was paused for 3 s, and ended 0.1 s later. During the pause the replaced version's `--keep` went from 1.2 s to 3.8 s. The correction kept 1.2 s, and neither command warned. Its `status` was true. f6dab36 sent it, but this commit too calls `followTerms` only before the certificate. We infer that the pause fell between the two, and did not repeat it. An `expire` of the correction gives it the longer term |
+| `rollout`: "LG1/DE3 the log has only what its signer did", 3 of 742 | The rig. A deputy revoked someone in the earlier version during that same send. Her command said that the revocation holds in the new version too, so its log rightly names her. The rule allows that only for the sender |
+| `rollout`: "C14 cancelled only by a cancel", 1 of 359 | The rig. A repeated send warned that a cancel may yet end the earlier delivery, and that cancel had begun 0.03 s before it. The rule looked for a cancel of the new delivery |
+| `leases`: "R8 an edit that exits 0 is in effect", 41 of 12,344, and "DE3 an edit bears its author's name", 41 of 1,608 | The rig. A correction inherited a link that a deputy had added, and she was removed during its upload. The send revoked the link and warned of it, as [designed](../docs/design/commands.md). The rules don't know that revocation |
+| `blackout`: "VE10/C14 an ended lender goes with its last borrower", 4 of 15 | A late release, which the [design](../docs/design/record.md) allows. The lender was still kept 59 s after its last borrower's release, when the run's last query came. Three record nodes had lost their disks since its downloads. A node that catches up renews the common lease, which is 90 s at that scale, and an ended lender still waits for it. The rule leaves the lease out. We infer this from the code and the times, and did not see the release |
+| `builders`: "BR1/S1/S7 copies are there when the send says so", 2 of 51, and "C8 safe is no better than the disks", 1 of 376 | The rig. The driver looks at a new volunteer's disk only once `network status` has listed it, and both times a record node was paused. The new relay had started about 2 s before each send. The first look at its disk showed exactly the missing lots: eight of one delivery, and two of the other. Our first guess, that the send had counted the relay that garbles, was wrong |
+
+### What the rules cover
+
+This compares the rules' names and the driver with the README and the [promises](../docs/promises.md). The project's other tests cover more.
+
+| Promise | Covered | Not covered |
+|---|---|---|
+| 1. Three volunteers hold every part, and any two may go | the lots on the disks at each handoff, borrowed ones too, and receives while two relays fail | one volunteer with several relays, power cuts, and packages of several stripes |
+| 2. Exactly the files, or an error | the hashes after receives, updates and heals, also in a bucket and as a browser | real browsers, and a failing S3 server |
+| 3. A receipt is permanent | each node's answers after old and empty disks, liars and new epochs | power cuts |
+| 4. Nodes see no contents, names or keys | a search of the nodes' disks for a mark that is in files, names and titles | keys, traffic and memory |
+| 5. Overload drops no finished upload | nothing | all of it, since no network here is full |
+| What baton bears | lost holders, and record nodes that lie or are down | churn, the loss of a third or of a region, a shrinking network, collusion and wrong clocks |
+| A repeated send, repair, true custody, and changes that exit with 0 | all four | |
+| Revoked and withdrawn keys | they get nothing through the commands | that relays refuse a key that bypasses the commands |
+| Recipients see no others, a link serves one home, and hooks are true | all three | webhooks and mail |
+| A new version's keys decrypt nothing that it has removed | nothing | all of it |
+| An update deletes only what it replaces | cut files, also after a kill | the user's own files |
+| A killed command resumes | that it ends rightly | how much it transfers twice |
+| Every release opens earlier data | f6dab36, under load | older releases |
+| The page and the Go package keep the promises too | nothing | all of it |
