@@ -110,3 +110,8 @@ Seeding the networks was considered instead. Keys, salts, jitter and the order o
 
 Another model read that fix and its test, and ran neither. The fix can only cause more announcements: it strikes the relay's own boot from the keepers that know, and a relay with none left announces anew. No existing test changed.
 The new test sleeps 3 s so that the relay saves its state. On a stalled machine it may so miss its trigger and pass, but it can't fail for that reason.
+
+## A wait that crashed
+
+`TestALargeRecordCrossesTheLinkAboutOnce` panicked in one of four full runs. It waits until every node has the handoff, which ends once a quorum has it. If the fifth node had nothing of the delivery yet, the wait read a field of no record.
+It now goes on waiting, as most such waits already did, and so do four others of that form. No condition changed.
