@@ -8,6 +8,9 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 )
 
+// OldFilesPrefix begins the name of the folder into which an update moves the files that it takes out of a package.
+const OldFilesPrefix = "baton-old-files-"
+
 // Junk has a pattern for each name under which desktops, NAS boxes and indexers write files unasked. Such files
 // change without the user's doing, and wastebaskets hold what the user has deleted. So they are not sent, and count
 // only in a package that has them. A send does include a ._NAME that holds a resource fork.
@@ -25,6 +28,8 @@ var Junk = []string{
 	".recycle", ".snapshot", "~snapshot", ".wdmc",
 	// files that were deleted on a share while they were open
 	".nfs????????????????????????", ".smbdelete*", ".fuse_hidden*",
+	// what an update has taken out of a package
+	OldFilesPrefix + "*",
 }
 
 // JunkKind returns the pattern in [Junk] that matches name, or "".

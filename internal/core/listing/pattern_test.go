@@ -60,7 +60,7 @@ func TestAPatternThatWouldBeMisreadIsRefused(t *testing.T) {
 
 func TestJunkIsKnownByItsWholeName(t *testing.T) {
 	for want, names := range map[bool]string{
-		true:  ".DS_Store ._a.mov .Trash .Trash-1000 #recycle @Recycle @eaDir .@__thumb a.mov@SynoEAStream $RECYCLE.BIN .nfs000000000012d68700000001",
+		true:  "baton-old-files-ABCD2345 .DS_Store ._a.mov .Trash .Trash-1000 #recycle @Recycle @eaDir .@__thumb a.mov@SynoEAStream $RECYCLE.BIN .nfs000000000012d68700000001",
 		false: "a._b _a Trash .Trash-old recycle #recycle2 eaDir .nfsrc snapshot a.mov",
 	} {
 		for name := range strings.FieldsSeq(names) {

@@ -18,7 +18,7 @@ import (
 	"baton/internal/files/tree"
 )
 
-const oldFilesPrefix = "baton-old-files-"
+const oldFilesPrefix = listing.OldFilesPrefix
 
 // OldFilesKept says what the folder of [Dest.OldFiles] is.
 const OldFilesKept = "this has the files that were removed or given up; look through it for work of your own before you delete it"
