@@ -1,13 +1,16 @@
 package dest
 
 // A file is often private only because a folder above it is. So each folder among the old files lets in the same
-// users as the folder of the package that it stands for.
+// users as the folder of the package that it stands for, or only its owner if an access list has a say in that.
 
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"syscall"
+
+	"baton/internal/files/tree"
 )
 
 // An access says who could enter a folder of the package when its update began.
@@ -25,7 +28,7 @@ func (u *updater) accessAbove() (all []access) {
 		for folder := filepath.Dir(s.Name.local()); s.Old != nil && !seen[folder]; folder = filepath.Dir(folder) {
 			seen[folder] = true
 			if info, err := u.dir.Lstat(folder); err == nil && info.IsDir() { // or else its stand-in is private
-				all = append(all, access{Name: storeName(folder), Mode: info.Mode() &^ fs.ModeType, Group: groupOf(info)})
+				all = append(all, access{Name: storeName(folder), Mode: u.unlessListed(folder, info.Mode()&^fs.ModeType), Group: groupOf(info)})
 			}
 		}
 	}
@@ -78,7 +81,21 @@ func (m *mirror) grant(name string, a access) {
 	if m.dir.Lchown(name, -1, a.Group) != nil {
 		a.Mode &^= 0o070
 	}
-	_ = m.dir.Chmod(name, a.Mode|0o700)
+	_ = m.dir.Chmod(name, m.unlessListed(name, a.Mode)|0o700) // it may have inherited a list
+}
+
+// unlessListed returns only the owner's part of mode if a folder has an access list. The group's bits are then the
+// list's mask, and the others' may not hold for all others.
+func (a *area) unlessListed(folder string, mode fs.FileMode) fs.FileMode {
+	listed := true
+	_ = withFile(a.dir, folder, tree.ReadOnly, func(f *os.File) error { // one that can't be opened may have a list
+		listed = hasAccessList(f)
+		return nil
+	})
+	if listed {
+		return mode &^ 0o077
+	}
+	return mode
 }
 
 // isNoFolder reports whether something other than a folder has a name in the destination.

@@ -186,3 +186,9 @@ func (disk) canGuard(dir string) bool {
 	kind := fileSystemOf(dir)
 	return ownsItsWrites(kind) || kind == zfsMagic
 }
+
+// hasAccessList reports whether a file has a POSIX access list that says more than its mode.
+func hasAccessList(f *os.File) bool {
+	size, err := unix.Fgetxattr(int(f.Fd()), "system.posix_acl_access", nil)
+	return err == nil && size > 0
+}

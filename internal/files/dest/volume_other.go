@@ -31,3 +31,6 @@ func (disk) writesBack(string) bool { return false }
 func (disk) writeBack(*os.File, int64, int64, bool) error { return errors.ErrUnsupported }
 
 func (disk) newPinner() (pinner, error) { return nil, errors.ErrUnsupported }
+
+// hasAccessList sees none here, where a mode's bits are no list's mask.
+func hasAccessList(*os.File) bool { return false }
