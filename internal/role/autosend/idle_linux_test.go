@@ -38,7 +38,7 @@ func idleRun(tb testing.TB, cards, files int) *run {
 	treetest.Must(tb, r.open())
 	treetest.Must(tb, r.look(tb.Context(), true))
 	for name, c := range r.cards {
-		r.ledger.cards[fileOf(name)] = cardNote{Name: []byte(name), Turn: 1, Delivery: delivery.ID{1}, Stamp: c.glance.Stamp}
+		r.ledger.cards[fileOf(name)] = cardNote{Name: []byte(name), Turn: 1, Delivery: delivery.ID{1}, Stamp: c.glance.Stamp, Arrived: true}
 	}
 	return r
 }

@@ -1,0 +1,150 @@
+package autosend
+
+// People and hooks wipe a card that is called sent. So that has one meaning: a fresh glance shows the stamp whose
+// bytes are in a delivery, and that delivery is delivered, or in custody and not known to be lost.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/placement"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/files/source"
+	"baton/internal/home/memo"
+	"baton/internal/role/account"
+	"baton/internal/system/progress"
+)
+
+const (
+	// lostState is the standing of a delivery in custody, of which the relays are known to lack a part.
+	lostState record.State = "lost"
+	// freshFor is how long a handoff is taken for true without a question to the network.
+	freshFor = time.Minute
+	// confirmedAtOnce is how many deliveries a list asks about at the same time.
+	confirmedAtOnce = 16
+)
+
+// standing returns a delivery's state, or [lostState].
+func standing(ctx context.Context, user *account.Account, id delivery.ID) (record.State, error) {
+	known, err := user.Read(ctx, id, "")
+	if err != nil {
+		return "", err
+	} else if known.State != record.InCustody {
+		return known.State, nil
+	}
+	viewer, err := user.Viewer()
+	if err == nil && user.Judged(ctx, viewer.Status(known)).Custody == placement.Lost {
+		return lostState, nil
+	}
+	return known.State, err
+}
+
+// choice returns how the last run took its glances.
+func (l *ledger) choice(advance func()) source.GlanceOptions {
+	return source.GlanceOptions{Options: source.Options{Exclude: stringsOf(l.cover.Exclude), Symlinks: l.cover.Symlinks, Home: l.home.Root(), Standing: true, Advance: advance}}
+}
+
+// isAsSent reports whether a card is there, and has not changed since it was settled.
+func (l *ledger) isAsSent(ctx context.Context, n cardNote, advance func()) bool {
+	now, err := glanceAt(ctx, l.pathOf(n), l.choice(advance))
+	return err == nil && now.Stamp == n.Stamp
+}
+
+// CheckSent fails unless each card that is in the folder now is sent. It is for the end of a run with Once, when
+// the hooks have finished with the folder.
+func CheckSent(ctx context.Context, config Config) error {
+	cards, err := patiently(ctx, &config, config.Dir, func(ctx context.Context, advance func()) ([]Card, error) {
+		return survey(ctx, config.Account.Home, config.Dir, advance)
+	})
+	for _, c := range cards {
+		if c.State != StateSent {
+			err = errors.Join(err, fault.Later.Errorf("%s: it has come or changed during the run", printable.Text(filepath.Base(c.Path))))
+		}
+	}
+	return err
+}
+
+// Confirm asks the network about the cards that are sent, and corrects the state of those that no longer are.
+func Confirm(ctx context.Context, user *account.Account, cards []Card) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(confirmedAtOnce)
+	for i, c := range cards {
+		if c.State != StateSent || c.arrived {
+			continue
+		}
+		group.Go(func() error {
+			state, err := standing(ctx, user, c.Delivery)
+			if err != nil {
+				return err
+			} else if user.Progress.Advance(0); !isGood(state) {
+				cards[i].State, cards[i].Why = StateWaiting, "its delivery is "+string(state)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// CheckHandoff says why a hook must not hear now that the card at path went as a delivery, or returns nil.
+// If its error is of the class [fault.Later], it can't tell yet.
+func CheckHandoff(ctx context.Context, config Config, path string, id delivery.ID, at time.Time) error {
+	_, err := patiently(ctx, &config, path, func(ctx context.Context, advance func()) (none struct{}, _ error) {
+		if _, err := os.Lstat(path); os.IsNotExist(err) {
+			return none, nil
+		}
+		user := config.Account.Reporting(progress.From(ctx))
+		if time.Since(at).Abs() > freshFor {
+			if state, err := standing(ctx, user, id); err != nil {
+				return none, err
+			} else if !isGood(state) {
+				return none, fmt.Errorf("the delivery is %s by now", state)
+			}
+		}
+		l, err := readLedger(user.Home, keyOf(filepath.Dir(path)))
+		if err != nil {
+			return none, err
+		}
+		choice, n := l.choice(advance), l.get(filepath.Base(path))
+		before, err := glanceAt(ctx, path, choice)
+		if b := n.Begun; err == nil && (before.Empty || n.Delivery == id && n.Stamp == before.Stamp || b != nil && b.Delivery == id && b.Stamp == before.Stamp) {
+			return none, nil
+		}
+		defer config.Account.Progress.Busy()() // this may read the whole card
+		err = checkNothingNew(ctx, user, path, id, choice.Options)
+		if after, _ := glanceAt(ctx, path, choice); after.Stamp != before.Stamp || err != nil && isAbsent(path, err) {
+			return none, errMoved // as when another hook is wiping it
+		}
+		return none, err
+	})
+	return err
+}
+
+// checkNothingNew fails if a card has something that a delivery lacks. A part of its files can't be compared by bytes.
+func checkNothingNew(ctx context.Context, user *account.Account, path string, id delivery.ID, opts source.Options) error {
+	files, err := source.Scan(ctx, path, opts)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	f, then := facts{now: entriesOf(files.Listing()), excluded: files.LeavesOut}, entriesOf(memo.Files(user.Home, id))
+	news, cut := f.compare(then)
+	has := !news && len(f.now.beyond(then)) == 0
+	if !news && cut.Err("") == nil {
+		if has, err = isIntact(ctx, user, path, id); err != nil {
+			return err
+		}
+	}
+	if !has {
+		return errors.New("the card has changed since, or is another one")
+	}
+	return nil
+}
