@@ -39,6 +39,8 @@ type networkStatus struct {
 	Lost       int         `json:"lost"`
 
 	Room admission.Room `json:"room"`
+	// Unborne says which promised losses a package that is sent now would not bear.
+	Unborne string `json:"unborne,omitempty"`
 	formatStatus
 	outlook
 
@@ -200,7 +202,7 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 		addrs := network.Addrs(r.Addr)
 		s.Relays = append(s.Relays, relayEntry{r.ID, fmt.Sprintf("%x", r.Serial), addrs[0], addrs, r.Volunteer, r.Region, r.Capacity, r.Free, r.Uplink, r.Draining, r.OutOfReach, r.OutboundOnly(), r.OnlyUpTo != 0})
 	}
-	s.RelaysUp, s.Volunteers = len(s.Relays), len(volunteers)
+	s.RelaysUp, s.Volunteers, s.Unborne = len(s.Relays), len(volunteers), unborneOn(survey.Roster)
 	return s
 }
 
@@ -226,6 +228,9 @@ func (s networkStatus) text(listRelays bool) string {
 		fmt.Fprintf(&text, "Relays    %d up, of %s\n", s.RelaysUp, units.Count(s.Volunteers, "volunteer"))
 		fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
 		text.WriteString(s.lines() + shortageText(s.Room) + s.formatText())
+		if s.Unborne != "" {
+			fmt.Fprintf(&text, "Spread    %s\n", s.Unborne)
+		}
 		fmt.Fprintf(&text, "Repair    %s short of copies, %d endangered\n", units.Count(s.Backlog, "lot"), s.Endangered)
 	}
 	if s.EndangeredDeliveries > 0 {

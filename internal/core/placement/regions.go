@@ -21,10 +21,17 @@ const preferredPart = 4
 type spread struct {
 	all      int
 	byRegion map[uint32]int
+	largest  uint32 // the region that has over half of the relays, with room or without
+	dominant bool   // there is one
 }
 
-func spreadOf(relays []roster.Relay, lotBytes int64) spread {
-	s := spread{byRegion: map[uint32]int{}}
+func spreadOf(r *roster.Roster, lotBytes int64) spread {
+	s, relays := spread{byRegion: map[uint32]int{}}, r.Relays()
+	for region := range r.Volunteers().InRegion {
+		if !bearsLossOf(r, region) {
+			s.largest, s.dominant = uint32(nameKey(region)), true
+		}
+	}
 	for i := range relays {
 		if Room(&relays[i]) >= lotBytes {
 			s.all++
@@ -32,6 +39,24 @@ func spreadOf(relays []roster.Relay, lotBytes int64) spread {
 		}
 	}
 	return s
+}
+
+// bearsLossOf reports whether region has at most half of r's relays, so that deliveries are promised to outlast it.
+func bearsLossOf(r *roster.Roster, region string) bool {
+	v := r.Volunteers()
+	return 2*v.InRegion[region] <= v.Counting
+}
+
+// guards reports whether an upload gives each lot a holder outside region. It does wherever that is promised and
+// there is room, and for a larger region while enough relays are elsewhere; see [preferredPart].
+func (s spread) guards(region uint32) bool {
+	outside := s.all - s.byRegion[region]
+	return outside > 0 && (!s.dominant || region != s.largest || outside*preferredPart >= s.all)
+}
+
+// Guards reports whether an upload is to leave no lot with all its copies in the region of r.
+func (p *Placer) Guards(r *roster.Relay) bool {
+	return p.cfg.Copies > 1 && p.normal().regions.guards(regionKey(r))
 }
 
 // unavoidable returns how many of a lot's holders, which are in regions, the next may share its region with at no
@@ -72,15 +97,25 @@ func (c *Counter) Frees(lot int, relay *roster.Relay, holders []*roster.Relay) b
 	return c.Copies > 1 && !c.roster.ShortOfRoom() && Spreads(relay, holders) && !c.Stray(lot, relay, delivery.LotSet{})
 }
 
-// CanLeave reports whether lot's window has enough relays outside region, and one of them has room for a further copy.
+// MayLeave reports whether enough relays are outside region for any lot to get a further copy there.
+func (c *Counter) MayLeave(region string) bool {
+	v := c.roster.Volunteers()
+	return (v.Counting-v.InRegion[region])*2*outsidePart >= v.Counting
+}
+
+// CanLeave reports whether a relay of lot's window is outside region, and has room for a further copy. Unless the loss
+// of that region is promised to be borne, enough of the window must be outside.
 func (c *Counter) CanLeave(lot int, region string) bool {
+	if !c.MayLeave(region) {
+		return false
+	}
 	all, outside, hasRoom := 0, 0, false
 	for relay := range c.Candidates(lot) {
 		if all++; relay.Region != region {
 			outside, hasRoom = outside+1, hasRoom || sparesRoom(relay, c.Geometry.LotBytes(lot))
 		}
 	}
-	return hasRoom && outside*outsidePart >= all
+	return hasRoom && (outside*outsidePart >= all || bearsLossOf(c.roster, region))
 }
 
 // sparesRoom reports whether r has room for so many bytes that nobody was promised.
@@ -91,6 +126,7 @@ func sparesRoom(r *roster.Relay, bytes int64) bool {
 // PickOutside is [Placer.Pick] for a copy beyond the lot's number, in another region than its holders.
 func (p *Placer) PickOutside(lot int, except ...string) (roster.Relay, error) {
 	s := p.newSearch(lot, except)
+	s.ask(false)
 	s.inWindow(func(r *roster.Relay) bool {
 		return !slices.Contains(s.regions, regionKey(r)) && sparesRoom(r, s.bytes+p.pending[r.ID])
 	})

@@ -129,6 +129,16 @@ func (s *stripe) everGiven(volunteer key, now columns) int {
 	return now.count()
 }
 
+// recalledOf returns how many copies of a lot were taken back.
+func (s *stripe) recalledOf(column uint8) (n int) {
+	for i := range s.recalled {
+		if s.recalled[i].column == column {
+			n++
+		}
+	}
+	return n
+}
+
 // columns is a set of one stripe's lots.
 type columns [(geometry.MaxWidth + 63) / 64]uint64
 

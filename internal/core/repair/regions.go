@@ -1,14 +1,18 @@
 package repair
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"baton/internal/core/placement"
 )
 
 // noteRegions marks the copies of a lot that is to get one more, since all that it has are in one region. That
-// happens when its other holders leave while it has a surplus, or when no relay elsewhere took its last order.
-// What the sender placed is left as it is. So is a lot with a reported holder, which has had its one more copy.
+// happens when its other holders leave while it has a surplus, or when no relay elsewhere took it from the sender or a
+// keeper. A lot with a reported holder is left as it is, since it has had its one more copy.
 func (d *Duty) noteRegions(col *column, lot int) (changed bool) {
-	home, held, repaired := "", 0, false
+	home, held := "", 0
 	for i := range col.parts {
 		p := &col.parts[i]
 		if p.contact.reported {
@@ -22,13 +26,37 @@ func (d *Duty) noteRegions(col *column, lot int) (changed bool) {
 			held = 0
 			break
 		}
-		home, held, repaired = p.contact.relay.Region, held+1, repaired || !p.contact.placed.Has(lot)
+		home, held = p.contact.relay.Region, held+1
 	}
-	confined := d.cfg.Copies > 1 && held >= d.cfg.Copies && repaired && !d.cfg.Unplaced && d.counter.CanLeave(lot, home)
+	inOne := d.cfg.Copies > 1 && held >= d.cfg.Copies && !d.cfg.Unplaced
+	confined := inOne && d.counter.CanLeave(lot, home)
+	if col.cornered = inOne && !confined; col.cornered {
+		d.cornered[home] = true
+	}
 	for i := range col.parts {
 		p := &col.parts[i]
 		now := confined && p.contact.relay.Region == home
 		p.copy.Confined, changed = now, changed || now != p.copy.Confined
 	}
 	return changed
+}
+
+// reviewCornered looks again at the lots that could not leave their region, since relays elsewhere may have joined or
+// made room. It does so once in a [Policy.Audit].
+func (d *Duty) reviewCornered(now time.Time) {
+	if now.Before(d.corneredAt) {
+		return
+	}
+	d.corneredAt = now.Add(d.cfg.Policy.Audit)
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(d.cornered)), d.counter.MayLeave) {
+		return
+	}
+	clear(d.cornered)
+	for _, s := range d.stripes {
+		for i := 0; s != nil && i < len(s.columns); i++ {
+			if s.columns[i].cornered {
+				d.touchLot(d.cfg.Geometry.Lot(s.index, i), nil)
+			}
+		}
+	}
 }

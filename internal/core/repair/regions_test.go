@@ -135,3 +135,35 @@ func TestAReportedHolderStillCountsForItsRegion(t *testing.T) {
 		}
 	}
 }
+
+// inOneRegion returns a world whose sender has put every copy in the region "home", as bb3da490 did where that had the
+// better relays. The other half of the relays are full.
+func inOneRegion(t *testing.T, seed uint64) *world {
+	w := newWorld(t, 24, stripes(1), seed)
+	for _, r := range w.relays {
+		r.Region = "home"
+	}
+	w.list()
+	w.handOff().add(24)
+	for _, r := range w.relays[24:] {
+		r.Region, r.Free, r.Uplink = "away", 0, r.Uplink/50
+	}
+	w.list()
+	w.appoint()
+	return w
+}
+
+func TestKeepersSpreadWhatTheSenderLeftInOneRegionOnceThereIsRoom(t *testing.T) {
+	w := inOneRegion(t, 1)
+	w.exact()
+	for _, r := range w.relays {
+		r.Free = r.Capacity
+	}
+	w.list()
+	w.run(time.Hour)
+	for lot := range w.g.Lots() {
+		if n := w.outside(lot); n != 1 {
+			t.Errorf("lot %d has %d copies elsewhere", lot, n)
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 type Volunteers struct {
 	Keys   []uint64   // from [Relay.RankWord], in rising order
 	Relays [][]*Relay // for each key, those that count, by id
+	// Counting is the number of all those relays, and InRegion that of each region.
+	Counting int
+	InRegion map[string]int
 }
 
 // RankWord returns the part of r's rank key by which lots rank its volunteer.
@@ -34,13 +37,15 @@ func groupVolunteers(relays []Relay) Volunteers {
 		index int
 	}
 	entries := make([]entry, 0, len(relays))
+	inRegion := map[string]int{}
 	for i := range relays {
 		if relays[i].Counts() {
+			inRegion[relays[i].Region]++
 			entries = append(entries, entry{relays[i].RankWord(), i})
 		}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.key, b.key), a.index-b.index) })
-	v := Volunteers{make([]uint64, 0, len(entries)), make([][]*Relay, 0, len(entries))}
+	v := Volunteers{make([]uint64, 0, len(entries)), make([][]*Relay, 0, len(entries)), len(entries), inRegion}
 	all, first := make([]*Relay, len(entries)), 0
 	for i, e := range entries {
 		if all[i] = &relays[e.index]; i+1 == len(entries) || entries[i+1].key != e.key {

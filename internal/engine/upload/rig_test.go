@@ -79,18 +79,21 @@ type wireEnd struct {
 }
 
 // newRig returns an upload of so many stripes, each of four rows and six lots, that needs some time.
-func newRig(t *testing.T, relays, stripes, maxConns int, needs time.Duration) *rig {
+func newRig(t *testing.T, relays, stripes, maxConns int, needs time.Duration, edits ...func(i int, f *fake)) *rig {
 	const piece = 64 << 10
 	g := geometry.Geometry{ListingBytes: 80, ContentBytes: int64(stripes*16-1) * piece, PieceBytes: piece, Data: 4, Parity: 2, StripeRows: 4}
-	return newRigFor(t, g, relays, maxConns, needs)
+	return newRigFor(t, g, relays, maxConns, needs, edits...)
 }
 
-func newRigFor(t *testing.T, g geometry.Geometry, relays, maxConns int, needs time.Duration) *rig {
+func newRigFor(t *testing.T, g geometry.Geometry, relays, maxConns int, needs time.Duration, edits ...func(i int, f *fake)) *rig {
 	r := &rig{t: t, g: g, now: time.Unix(1e9, 0), conns: map[machine.Conn]*wireEnd{}, rate: float64(g.UploadBytes()) / needs.Seconds(), spread: trip}
 	for i := range relays {
 		name := fmt.Sprint("relay", i)
 		entry := roster.Relay{ID: identity.ID{byte(i + 1)}, Volunteer: name, Addr: "127.0.0.1:1", Capacity: 1e12, Free: 1e12, Uplink: 1e8, Serial: network.Serial{byte(i + 1)}}
 		r.fakes = append(r.fakes, &fake{Relay: entry, rows: map[int]delivery.RowSet{}, rooted: map[int]bool{}})
+		for _, edit := range edits {
+			edit(i, r.fakes[i])
+		}
 	}
 	r.m = New(Config{
 		Terms: placement.Terms{Geometry: g, Copies: 3}, MaxConns: maxConns, Probe: time.Minute, Rand: rand.New(rand.NewPCG(1, 2)),

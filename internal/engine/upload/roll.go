@@ -298,12 +298,12 @@ func (m *Machine) handOff() {
 	if !m.rolling || !m.named || !m.sourceChecked || m.certifying || m.publishing || m.uncredited {
 		return
 	}
-	if m.short != nil && m.short.count(m.counts) < m.short.wanted {
+	if m.short != nil && !m.short.hasEnough(m.counts) {
 		return
 	}
 	for _, s := range m.stripes {
 		for _, l := range s.lots {
-			if l.count(m.counts) < l.wanted {
+			if !l.hasEnough(m.counts) {
 				m.short = l
 				return
 			}
@@ -340,9 +340,8 @@ func (m *Machine) handOff() {
 	m.report()
 }
 
-// credit returns the count of each lot, from those copies that count now. copies must be grouped by relay.
-func (m *Machine) credit(copies []*holding) []placement.Count {
-	var holdings []placement.Holding
+// holdings returns those of copies that count now. copies must be grouped by relay.
+func (m *Machine) holdings(copies []*holding) (holdings []placement.Holding) {
 	for len(copies) > 0 {
 		r := copies[0].relay
 		var lots []int
@@ -353,12 +352,12 @@ func (m *Machine) credit(copies []*holding) []placement.Count {
 		}
 		holdings = append(holdings, placement.Holding{Relay: r.Relay, Lots: delivery.Lots(lots...), Placed: m.placement(r).Lots})
 	}
-	m.counter.Share = m.placer.Share()
-	return m.counter.Count(holdings)
+	return holdings
 }
 
 func (m *Machine) credited(copies []*holding) bool {
-	return !slices.ContainsFunc(m.credit(copies), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
+	m.counter.Share = m.placer.Share()
+	return !slices.ContainsFunc(m.counter.Count(m.holdings(copies)), func(n placement.Count) bool { return n.Missing(m.config.Copies) > 0 })
 }
 
 func (m *Machine) recorded(e Certified) {

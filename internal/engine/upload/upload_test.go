@@ -208,3 +208,34 @@ func TestAHolderThatIsDismissedAfterTheRollCallDatesNothing(t *testing.T) {
 		t.Errorf("the others' receipts lapsed %v ago", r.now.Sub(lapses))
 	}
 }
+
+// The relays elsewhere are so slow that each of their copies gets a spare, and the spares at home would sign first.
+func TestSlowHoldersInAnotherRegionAreWaitedFor(t *testing.T) {
+	for _, stripes := range []int{1, 8} {
+		r := newRig(t, 12, stripes, 0, time.Second, func(i int, f *fake) {
+			if f.Region = "home"; i%2 == 1 {
+				f.Region, f.Uplink, f.rowTime = "away", f.Uplink/50, time.Second
+			}
+		})
+		r.ends(10 * time.Minute)
+		for lot := range r.g.Lots() {
+			if !slices.ContainsFunc(r.m.lot(lot).copies, func(h *holding) bool { return h.relay.Region == "away" && r.m.counts(h) }) {
+				t.Errorf("of %d stripes, lot %d is handed off with all its copies in one region", stripes, lot)
+			}
+		}
+		if text := r.m.Unborne().Text(); text != "" {
+			t.Errorf("it %s", text)
+		}
+	}
+}
+
+func TestARegionThatFinishesNoLotHoldsNoUploadUpAndIsNamed(t *testing.T) {
+	r := newRig(t, 24, 1, 0, time.Second, func(i int, f *fake) {
+		if f.Region = "home"; i%2 == 1 {
+			f.Region, f.proofTime = "away", time.Hour
+		}
+	})
+	if r.ends(5 * time.Minute); !slices.Equal(r.m.Unborne().Regions, []string{"home"}) {
+		t.Errorf("the sender is told %+v", r.m.Unborne())
+	}
+}

@@ -33,6 +33,26 @@ type Report struct {
 	Postponed bool
 
 	seemsLost bool // by the copies that were shown
+	terms     placement.Terms
+}
+
+// Unborne returns the promised losses that the delivery would not bear with the holders that were found.
+func (r Report) Unborne() placement.Unborne {
+	if r.Roster == nil {
+		return placement.Unborne{}
+	}
+	shown := slices.Clone(r.Evidence.Shown)
+	for i := range shown {
+		if r.Evidence.Only.Len() > 0 {
+			shown[i].Lots = shown[i].Lots.Intersect(r.Evidence.Only)
+		}
+	}
+	u := placement.NewCounter(r.terms, r.Roster).Unborne(shown)
+	if r.Lent != nil {
+		lent := r.Lent.Unborne()
+		u.Regions, u.Part = slices.Compact(slices.Sorted(slices.Values(append(u.Regions, lent.Regions...)))), cmp.Or(u.Part, lent.Part)
+	}
+	return u
 }
 
 // A Holder is a relay on the roster that answered with a fresh record.
@@ -110,7 +130,7 @@ func (c *Census) refusedLots(evidence custody.Evidence, report Report) delivery.
 }
 
 func (c *Census) reportOf(evidence custody.Evidence) Report {
-	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: cmp.Or(c.Copies, c.Terms.Copies), Evidence: evidence, Roster: c.Roster}
+	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: cmp.Or(c.Copies, c.Terms.Copies), Evidence: evidence, Roster: c.Roster, terms: c.Terms}
 	for _, h := range evidence.Shown {
 		relay, overdue := h.Relay, c.answers[h.Relay.ID].Overdue
 		if c.Only.Len() > 0 {

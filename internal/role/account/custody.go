@@ -82,7 +82,13 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 	} else if late && report.Verdict != placement.Safe { // the copies that seem missing may be theirs
 		report.Verdict = Unknown
 	}
-	return custodyOf(id, report), nil
+	held := custodyOf(id, report)
+	if held.Verdict == placement.Safe {
+		if text := report.Unborne().Text(); text != "" {
+			held.Text += "; but it " + text
+		}
+	}
+	return held, nil
 }
 
 func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
