@@ -8,11 +8,11 @@ import (
 )
 
 // The first holders to sign are those of the region with the better lines. So a holder that keeps its lot out of one
-// region is waited for while it gains rows, and its spare is in another region too.
+// region is waited for while its relay gains rows, and its spare is in another region too.
 
 // isOutside reports whether h may yet take its lot out of the one region in which the holders that pass test are.
 func (h *holding) isOutside(test func(*holding) bool) bool {
-	if !h.working() || h.stalled || !h.relay.downAt.IsZero() {
+	if !h.present() || h.stalled || h.state >= whole && !h.working() || !h.relay.downAt.IsZero() {
 		return false
 	}
 	var home *relay

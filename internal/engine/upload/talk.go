@@ -179,6 +179,9 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // the time to upload one row; on a slow line, a holder's pieces come in bursts
 		r.wait.note(d.age(m.now), m.now, tuning.Stall+min(row, 2*tuning.LongestQueue))
 	}
+	if rows.Len() > h.most {
+		h.most, r.gainedAt = rows.Len(), m.now
+	}
 	h.missed = h.missed.Union(h.rows.Without(rows))
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole {

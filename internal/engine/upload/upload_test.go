@@ -212,9 +212,9 @@ func TestAHolderThatIsDismissedAfterTheRollCallDatesNothing(t *testing.T) {
 // The relays elsewhere are so slow that each of their copies gets a spare, and the spares at home would sign first.
 func TestSlowHoldersInAnotherRegionAreWaitedFor(t *testing.T) {
 	for _, stripes := range []int{1, 8} {
-		r := newRig(t, 12, stripes, 0, time.Second, func(i int, f *fake) {
-			if f.Region = "home"; i%2 == 1 {
-				f.Region, f.Uplink, f.rowTime = "away", f.Uplink/50, time.Second
+		r := newRig(t, 8, stripes, 0, time.Second, func(i int, f *fake) {
+			if f.Region = "home"; i%4 == 1 {
+				f.Region, f.Uplink, f.rowTime = "away", f.Uplink/50, time.Second/2
 			}
 		})
 		r.ends(10 * time.Minute)
