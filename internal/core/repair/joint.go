@@ -44,7 +44,8 @@ func (a *Assessment) awaitRebuilds() {
 }
 
 // GoesBack reports whether a relay gives an order for a copy back, instead of rebuilding the lot by itself. It does once
-// the roster has dropped all the lot's holders. The keepers then see that too, and have it rebuilt with the others.
+// the roster has dropped all the lot's holders. The keepers then have it rebuilt with the others, or by itself if those holders
+// still answer them. They apply this test to their own orders, so no order goes back twice.
 func GoesBack(r *roster.Roster, order wire.RepairOrder, holders []network.Peer) bool {
 	listed := func(holder network.Peer) bool {
 		_, listed := r.Get(holder.ID)

@@ -182,3 +182,34 @@ func TestAnOldDiskDoesNotCatchUpByStartingTwice(t *testing.T) {
 		}
 	})
 }
+
+// The relay is killed before it has saved its life, and then signs again for the lots that the life does not list.
+func TestAnOldDiskDoesNotPassAfterACrash(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+		first, _ := ct.Package(t, 0, 1e5, 1)
+		ct.Must(c.User("alice").Send(t.Context(), first, "bob"))(t)
+		o, relay, snapshot := orphanOf(t, c), c.Relays()[0], filepath.Join(t.TempDir(), "snapshot")
+		time.Sleep(time.Minute)
+		synctest.Wait() // or its files might come and go
+		ct.Check(t, os.CopyFS(snapshot, os.DirFS(relay.Dir)))
+		path, _ := ct.Package(t, 0, 1e5, 2)
+		o.sent = ct.Must(c.User("alice").Send(t.Context(), path, "bob"))(t)
+		o.kill(relay)
+		life := filepath.Join("identity", "life")
+		ct.Check(t, os.WriteFile(filepath.Join(relay.Dir, life), ct.Must(os.ReadFile(filepath.Join(snapshot, life)))(t), 0o600))
+		ct.Check(t, relay.Restart(t.Context()))
+		time.Sleep(6 * time.Minute)
+		_, records := o.recordsOf(relay)
+
+		o.kill(o.Relays()...) // or repair might bring the lots back
+		ct.Check(t, os.RemoveAll(relay.Dir))
+		ct.Check(t, os.CopyFS(relay.Dir, os.DirFS(snapshot)))
+		ct.Check(t, relay.Restart(t.Context()))
+		time.Sleep(time.Minute)
+		if listed := o.bootOf(relay); listed == (roster.Boot{}) || records[0].Stands(listed) {
+			t.Errorf("a record at count %d of lots that are gone stands under the boot %x", records[0].Seq, listed)
+		}
+	})
+}

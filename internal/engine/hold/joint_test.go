@@ -82,3 +82,23 @@ func TestACopyWhoseHoldersHaveLeftGoesBackToTheKeepers(t *testing.T) {
 		}
 	}
 }
+
+// The stripe has no parity to spare, and one of its lots is being copied to the relay that rebuilds.
+func TestARebuildWaitsForAnInputThatIsBeingCopiedToItsRelay(t *testing.T) {
+	for _, copyAfter := range []time.Duration{-time.Second, 2 * time.Second} {
+		r := newRig(t)
+		p := r.parcel(5, 2, 8, 1<<20)
+		rest, n := r.relay(mbit(1000), p.lots(2, 7)...), r.relay(mbit(20))
+		first, second := rebuildOrder(p, 0, 2, rest), wire.RepairOrder{LotOrder: wire.LotOrder{Lot: 2, Peers: peers(rest)}}
+		if copyAfter < 0 {
+			first, second = second, first
+		}
+		n.order(p, first)
+		r.run(copyAfter.Abs())
+		n.order(p, second)
+		r.until("the mends end", 5*time.Minute, func() bool { return len(n.outcomes) == 2 })
+		if r.settles(); !slices.Equal(n.outcomes, []hold.Outcome{hold.Copied, hold.Rebuilt}) {
+			t.Errorf("with the copy ordered after %v, the mends have %v", copyAfter, n.outcomes)
+		}
+	}
+}

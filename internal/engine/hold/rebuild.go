@@ -40,10 +40,18 @@ type column struct {
 	hashes  []digest.Hash
 	asked   time.Time // for the hashes, of the first peer
 	pulling bool
+	// filling says that this relay is fetching the lot. It can't be read meanwhile, since the scheduler knows it by one name.
+	filling bool
 	from    identity.ID // who gave its last piece
 }
 
-func (c *column) lost() bool { return !c.local && len(c.peers) == 0 }
+func (c *column) lost() bool { return c.filling || !c.local && len(c.peers) == 0 }
+
+// noteHeld takes what this relay has of the column's lot, which may be nil. A damaged lot is no input for itself.
+func (c *column) noteHeld(held, rebuilt *lot) {
+	c.local = held != nil && (held.state == Signed || held.state == Damaged && held != rebuilt)
+	c.filling = held != nil && held.fill != nil
+}
 
 func (r *rebuilding) name(column int) frame.Lot {
 	g := r.lot.parent.admitted.Geometry
@@ -55,9 +63,8 @@ func (r *rebuilding) own() int { return r.lot.parent.admitted.Geometry.Column(r.
 func (m *Machine) beginRebuild(l *lot, stripe [][]network.Peer, by charge) *rebuilding {
 	r := &rebuilding{charge: by, lot: l, columns: make([]column, l.parent.admitted.Geometry.Width()), stale: true}
 	for i := range r.columns {
-		c, held := &r.columns[i], m.lot(r.name(i))
-		c.local = held != nil && (held.state == Signed || held.state == Damaged && held != l)
-		if i >= len(stripe) || held != nil && held.fill != nil {
+		c := &r.columns[i]
+		if c.noteHeld(m.lot(r.name(i)), l); i >= len(stripe) {
 			continue
 		}
 		for _, peer := range stripe[i] {
@@ -92,14 +99,18 @@ func (m *Machine) running() *rebuilding {
 
 // input returns the running rebuild, if a lot is of its stripe, and the lot's column.
 func (m *Machine) input(name frame.Lot) (*rebuilding, int) {
-	r := m.running()
-	if r == nil || r.lot.parent.id != name.Delivery {
-		return nil, 0
-	}
-	if g := r.lot.parent.admitted.Geometry; g.HasPiece(name.Index, 0) && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
-		return r, g.Column(name.Index)
+	if r := m.running(); r != nil {
+		if column, reads := r.columnOf(name); reads {
+			return r, column
+		}
 	}
 	return nil, 0
+}
+
+// columnOf returns a lot's column, and whether the lot is of r's stripe.
+func (r *rebuilding) columnOf(name frame.Lot) (column int, reads bool) {
+	g := r.lot.parent.admitted.Geometry
+	return g.Column(name.Index), r.lot.parent.id == name.Delivery && g.HasPiece(name.Index, 0) && g.Stripe(name.Index) == g.Stripe(r.lot.index)
 }
 
 func (m *Machine) advanceRebuild() {
@@ -138,7 +149,7 @@ func (m *Machine) beginRow(r *rebuilding) bool {
 			remote = append(remote, i)
 		}
 	}
-	if alive < g.Data {
+	if alive+len(m.awaited(r)) < g.Data {
 		m.failRebuild(r)
 		return false
 	}
@@ -158,6 +169,16 @@ func (m *Machine) beginRow(r *rebuilding) bool {
 	}
 	r.row = rebuild.New(r.lot.parent.id, g, g.Stripe(r.lot.index), row, m.wantedWith(r, row), slices.Concat(local, remote)[:g.Data], &m.budget, m.out)
 	return r.row != nil
+}
+
+// awaited returns the fills that are copying lots of r's stripe to this relay. Each is an input once it has ended.
+func (m *Machine) awaited(r *rebuilding) (fills []*fill) {
+	for _, f := range r.lot.parent.filling {
+		if d := f.repair; f.lot != r.lot && f.sharesStripe(r.lot.index) && (d == nil || d.rebuild == nil && len(d.order.Peers) > 0) {
+			fills = append(fills, f)
+		}
+	}
+	return fills
 }
 
 func (m *Machine) askInputHashes(r *rebuilding, column int) {
@@ -312,24 +333,40 @@ func (m *Machine) dropInput(name frame.Lot, id identity.ID) {
 	}
 }
 
-// loseColumn gives an input up. A row that still lacks it starts again.
+// loseColumn gives an input up.
 func (m *Machine) loseColumn(r *rebuilding, column int) {
+	r.columns[column].peers, r.columns[column].local = nil, false
+	m.doWithout(r, column)
+}
+
+// doWithout stops reading an input. A row that still lacks it starts again.
+func (m *Machine) doWithout(r *rebuilding, column int) {
 	m.stopInput(r, column)
-	r.columns[column].peers, r.columns[column].local, r.stale = nil, false, true
-	if r.row != nil && slices.Contains(r.row.Lacking(), column) {
+	if r.stale = true; r.row != nil && slices.Contains(r.row.Lacking(), column) {
 		since := r.since
 		m.pause(r)
 		r.since = since
 	}
 }
 
-// yieldInput takes a lot that is about to be filled here from the rebuilds, since the scheduler knows it by one name.
+// yieldInput takes a lot that is about to be filled here from the rebuilds, until [Machine.returnInput].
 func (m *Machine) yieldInput(name frame.Lot) {
 	for _, r := range slices.Clone(m.repairs.rebuilds) {
 		if r.lot.name() == name {
 			m.failRebuild(r)
-		} else if g := r.lot.parent.admitted.Geometry; r.lot.parent.id == name.Delivery && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
-			m.loseColumn(r, g.Column(name.Index))
+		} else if column, reads := r.columnOf(name); reads {
+			r.columns[column].filling, r.columns[column].asked = true, time.Time{}
+			m.doWithout(r, column)
+		}
+	}
+}
+
+// returnInput gives the rebuilds a lot whose fill has ended. They read it here, or else from its holders again.
+func (m *Machine) returnInput(l *lot) {
+	for _, r := range m.repairs.rebuilds {
+		if column, reads := r.columnOf(l.name()); reads && r.lot != l {
+			r.columns[column].noteHeld(m.lot(l.name()), r.lot)
+			r.stale = true
 		}
 	}
 }
@@ -339,6 +376,11 @@ func (m *Machine) watchRebuild() {
 	r := m.running()
 	if r == nil || r.since.IsZero() {
 		return
+	}
+	for _, f := range m.awaited(r) { // the wait for an input that is coming does not make the row late
+		if r.row == nil && f.repair != nil && f.repair.copied.After(r.since) {
+			r.since = f.repair.copied
+		}
 	}
 	const slack = 4
 	g := r.lot.parent.admitted.Geometry

@@ -70,8 +70,7 @@ func (k *Keeper) askAll(ctx context.Context, d *duty) bool {
 	k.locked(func(now time.Time) {
 		for _, h := range holders.All() {
 			if d.Announced(h.ID, h.Record, now) {
-				d.records[h.ID] = h.Signed
-				d.place(h.Placement)
+				d.shown(h.ID, h.Signed, h.Placement)
 			}
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"baton/internal/core/custody"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
 )
 
 // placed stores the placements that are genuine, and are for relays that claim lots.
@@ -22,4 +24,13 @@ func (d *duty) place(p custody.Placement) {
 	if !p.IsZero() && d.Claims(p.Relay) && d.Placed(p.Relay, p.Lots) {
 		d.placements[p.Relay] = p
 	}
+}
+
+// shown takes a relay's current record, and the checked placement that it has shown with it. The caller holds the lock.
+func (d *duty) shown(id identity.ID, record signed.Message, p custody.Placement) {
+	d.records[id] = record
+	if delete(d.placements, id); !p.IsZero() && d.Claims(id) {
+		d.placements[id] = p
+	}
+	d.Shows(id, d.placements[id].Lots)
 }

@@ -67,7 +67,10 @@ func (r *relay) beginLife() {
 		r.boot = roster.NewLife(saved.Boot)
 		return
 	}
-	r.boot, r.life.counter, r.life.unchanged = saved.Boot.Next(saved.Counter), saved.Counter, map[delivery.ID]savedHolding{}
+	// Each lot that came after the last save was a change. Without those, an older copy of the disk would uphold what
+	// the relay now signs for them.
+	r.life.counter = saved.Counter + r.lotsBeyond(saved.Held)
+	r.boot, r.life.unchanged = saved.Boot.Next(r.life.counter), map[delivery.ID]savedHolding{}
 	if age.Abs() > r.remembered() {
 		return
 	}
@@ -78,6 +81,18 @@ func (r *relay) beginLife() {
 			r.life.unchanged[h.Delivery] = h
 		}
 	}
+}
+
+// lotsBeyond returns how many more lots the store has signed for than held, all of which it has.
+func (r *relay) lotsBeyond(held []savedHolding) uint64 {
+	lots := 0
+	for _, id := range r.store.Deliveries() {
+		lots += r.signedLots(id).Len()
+	}
+	for _, h := range held {
+		lots -= h.Lots.Len()
+	}
+	return uint64(max(lots, 0))
 }
 
 // remembered returns for how long keepers are sure to remember a relay that is away.
