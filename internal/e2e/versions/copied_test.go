@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -102,5 +103,38 @@ func TestOneMorePatternDoesNotSendWhatTheEarlierOnesLeftOut(t *testing.T) {
 		"a name":                   story("./reel --exclude contracts", "./reel", "reel/contracts"),
 		"a path":                   story("./reel --exclude reel/contracts/*", "./reel", "reel/contracts/fees"),
 		"a path, in a new package": story("./reel ./notes --name Pack --exclude Pack/reel/contracts", "./reel ./notes --name Box", "Box/reel/contracts"),
+	})
+}
+
+func TestAHomeThatCannotKnowThePatternsAsksAboutNewPaths(t *testing.T) {
+	// The home loses its journals, which are in no backup, and some of its notes.
+	story := func(patterns, lost, refused string) func(console.Console) {
+		return func(c console.Console) {
+			c.Write("reel/film", 10)
+			c.Write("reel/budget", 10)
+			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob", patterns).Delivery.String()
+			work := filepath.Join(c.User("alice").Home, "work")
+			for _, folder := range ct.Must(os.ReadDir(work))(c) {
+				if folder.Name() != "received" && folder.Name() != "labels" {
+					ct.Check(c, os.RemoveAll(filepath.Join(work, folder.Name())))
+				}
+			}
+			for name := range strings.FieldsSeq(lost) {
+				ct.Check(c, os.RemoveAll(filepath.Join(work, "received", v1, name)))
+			}
+			c.Write("reel/film", 11)
+			if refused == "" {
+				c.Write("reel/added", 1)
+				c.Do("alice send ./reel --replaces", v1)
+				return
+			}
+			ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "can't know whether", refused, "--no-exclude")
+			c.Omits(c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --exclude budget --replaces", v1).Delivery.String()), "budget")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"a backup from before the send":          story("--exclude budget", ".", "reel/budget: may be new"),
+		"a backup with only the list of files":   story("--exclude budget", "excluded.1 sources.1", "reel/budget: is new"),
+		"a backup of a send that had no pattern": story("", "", ""),
 	})
 }

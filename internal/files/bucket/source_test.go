@@ -187,3 +187,20 @@ func TestKeysThatAllowOnlyTheSourceAreEnough(t *testing.T) {
 		treetest.Must(t, err)
 	}
 }
+
+func TestAPatternWithTwoReadingsIsRefusedAsOnADisk(t *testing.T) {
+	f := newFake(t, named("contracts/star", "day1/contracts/extra", "reel/secret", "secret", ".local/share/Trash/old"))
+	for pattern, missed := range map[string]string{"*/contracts": "reel/contracts", "reel/secret": "reel/reel/secret"} {
+		_, err := f.scan(t, pattern)
+		wantFailure(t, err, fault.Usage, missed)
+	}
+	found, err := f.scan(t, "contracts", "./secret", "**/extra")
+	treetest.Must(t, err)
+	var paths []string
+	for i := range found.Listing().Entries {
+		paths = append(paths, found.Listing().Inner(i))
+	}
+	if want := ". .local .local/share day1 reel reel/secret"; strings.Join(paths, " ") != want {
+		t.Errorf("got %q", paths)
+	}
+}

@@ -20,6 +20,8 @@ import (
 type Replaced struct {
 	Files  *listing.Listing // if nil, every path counts as new
 	Traces []Trace          // see [Source.Traces]
+	// Unknown says that nobody knows whether it had patterns. Those count as inherited, and leave nothing out.
+	Unknown bool
 }
 
 // A Trace is what is kept of an excluded entry, to know it under another name.
@@ -41,7 +43,7 @@ type NewPathsError struct {
 
 // checkInherited refuses the entries for which inherited patterns don't vouch.
 func (s *Source) checkInherited(ctx context.Context, opts Options) error {
-	if !opts.Inherited || len(opts.Exclude) == 0 {
+	if !opts.Inherited || len(opts.Exclude) == 0 && !opts.Replaced.Unknown {
 		return nil
 	}
 	return s.CheckNewPaths(ctx, opts.Replaced, opts.Exclude, func([]string) bool { return false })
@@ -66,6 +68,8 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 			why = "is what an earlier version left out under another name"
 		} else if hasChildren || had[s.listing.Inner(i)] {
 			continue
+		} else if replaced.Files == nil {
+			why = "may be new"
 		}
 		paths = append(paths, s.listing.Path(i))
 		problems.Add(s.listing.Path(i), why)
@@ -73,8 +77,13 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 	if paths == nil || approve(paths) {
 		return nil
 	}
-	return fault.WithHint(fault.Usage.Wrap(&NewPathsError{problems.Err("the earlier version left files out, and its patterns can't tell whether these may be sent"), paths, exclude}),
-		"to send them, add"+asFlags(exclude)+"; to leave one out, add a pattern for it too; --no-exclude sends every file")
+	heading := "the earlier version left files out, and its patterns can't tell whether these may be sent"
+	hint := "to send them, add" + asFlags(exclude) + "; to leave one out, add a pattern for it too; --no-exclude sends every file"
+	if replaced.Unknown {
+		heading = "this home can't know whether the earlier version left files out, and so whether these may be sent"
+		hint = "give the patterns again with --exclude, or add --no-exclude to send every file"
+	}
+	return fault.WithHint(fault.Usage.Wrap(&NewPathsError{problems.Err(heading), paths, exclude}), hint)
 }
 
 // checkDropped refuses the entries that one of [Options.Dropped] leaves out. It names nothing inside such a folder.

@@ -32,7 +32,7 @@ func Choose(ctx context.Context, address, name string, all []Named, opts Options
 		return nil, fault.Usage.Wrap(err)
 	}
 	l := &listing.Listing{Name: name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{Named{Folder: true}.entry()}}
-	c := choice{Source: &Source{listing: l, walker: walker{top: address, name: name}}, met: sightings{matched: map[string]bool{}}, places: map[string]int{}}
+	c := choice{Source: &Source{listing: l, walker: walker{top: address, name: name, advance: func() {}}}, met: sightings{matched: map[string]bool{}}, places: map[string]int{}}
 	var err error
 	if c.walker.exclude, err = c.walker.readExclusions(opts.Exclude); err != nil {
 		return nil, err
@@ -136,6 +136,8 @@ func (c *choice) leavesOut(inner string, kind listing.Kind) bool {
 	folder, name := path.Split(inner)
 	var why reason
 	switch owner, isFork := strings.CutPrefix(name, macNotePrefix); {
+	case kind == listing.Folder && listing.IsHomeTrash(strings.TrimSuffix(c.walker.top, "/")+"/"+inner):
+		why = isJunk
 	case !isFork:
 		why = skipsName(name, "", 0)
 	case kind == listing.File && len(c.walker.exclude.matching(folder+owner, "")) > 0:

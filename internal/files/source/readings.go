@@ -6,7 +6,6 @@ package source
 // walk has found, and the symlinks of unseen.go.
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"os"
@@ -34,14 +33,37 @@ type way struct {
 }
 
 func (s *Source) checkOtherReadings(ctx context.Context, e exclusion, met sightings) error {
-	w, all, symlinks := s.walker, readings{}, met.symlinks
-	var beside []string
-	top := cmp.Or(w.top, filepath.Join(outside, w.name))
+	w, all := s.walker, readings{}
+	top := w.top
+	if w.gathered() || !s.onDisk() {
+		top = filepath.Join(outside, w.name)
+	}
 	all.add(top, e.inner)
 	all.add(top, e.typed)
 	if !strings.HasPrefix(e.text, "./") && strings.Contains(strings.TrimRight(e.text, "/"), "/") {
 		all.add(outside, e.typed)
 	}
+	if s.onDisk() {
+		if err := s.addReadingsOfDisk(ctx, all, e, met); err != nil {
+			return err
+		}
+	}
+	for i := range s.listing.Entries {
+		if i == 0 && w.gathered() {
+			continue
+		}
+		w.advance()
+		if hint := s.pickedBy(all, i); hint != "" {
+			return refusal(e.text, "is read from the package's top and through no link, so it does not leave out "+printable.Text(s.listing.Path(i))+", which it may be meant for", hint)
+		}
+	}
+	return nil
+}
+
+// addReadingsOfDisk adds those that start in the working folder, or lead through other names of a folder.
+func (s *Source) addReadingsOfDisk(ctx context.Context, all readings, e exclusion, met sightings) error {
+	w, symlinks := s.walker, met.symlinks
+	var beside []string
 	if here, err := os.Getwd(); err == nil && strings.Contains(e.text, "/") { // no path leads from a folder that is gone
 		asPath, _ := listing.ParsePattern("./" + e.text) // it has been parsed without the dot
 		all.add(here, asPath)
@@ -58,15 +80,6 @@ func (s *Source) checkOtherReadings(ctx context.Context, e exclusion, met sighti
 			return err
 		}
 		all.spread(s.ways(slices.Concat(symlinks, unseen)))
-	}
-	for i := range s.listing.Entries {
-		if i == 0 && w.gathered() {
-			continue
-		}
-		w.advance()
-		if hint := s.pickedBy(all, i); hint != "" {
-			return refusal(e.text, "is read from the package's top and through no link, so it does not leave out "+printable.Text(s.listing.Path(i))+", which it may be meant for", hint)
-		}
 	}
 	return nil
 }
@@ -91,8 +104,11 @@ func (s *Source) pickedBy(all readings, i int) string {
 }
 
 // pathsTo returns entry i's real path, followed by the path of any symlink or given name through which the walk
-// reached it.
+// reached it. What is on no disk lies [outside].
 func (s *Source) pathsTo(i int) []string {
+	if !s.onDisk() {
+		return []string{filepath.Join(outside, filepath.FromSlash(s.listing.Path(i)))}
+	}
 	w, e, paths := s.walker, s.listing.Entries[i], []string{s.tree.RealPath(i)}
 	switch {
 	case i == 0:

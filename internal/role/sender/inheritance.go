@@ -60,7 +60,7 @@ func (e Editor) Inheritance(ctx context.Context, id delivery.ID) (left Inheritan
 	} else if kept {
 		left.Paths = []string{string(from.Path)}
 	}
-	then, filtered, err := e.patternsOf(&s.Options)
+	then, filtered, _, err := e.patternsOf(&s.Options)
 	if err != nil {
 		return left, err
 	}
@@ -92,21 +92,22 @@ func (all Series) houses() (names []string) {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// patternsOf returns what the home has kept of the patterns of the version that o replaces, and whether it had any.
-func (e Editor) patternsOf(o *Options) (then excluded, had bool, _ error) {
+// patternsOf returns what the home has kept of the patterns of the version that o replaces, and whether it had any,
+// unless that is unknown.
+func (e Editor) patternsOf(o *Options) (then excluded, had, unknown bool, _ error) {
 	then, kept := note.Read[excluded](e.Home, memo.Kind, o.Replaces.String(), excludedFile)
 	choice, err := choiceOf(e.Home, o.Replaces)
-	return then, kept || choice != digest.Hash{} && !then.explains(choice), err
+	return then, kept || choice != digest.Hash{} && !then.explains(choice), !kept && isUnknown(e.Home, o.Replaces, choice), err
 }
 
 // AskAboutNewPaths has each scan of o show its new paths to approve, if the version that o replaces was sent with
-// patterns. Unless approve agrees, the scan fails as one with inherited patterns does.
+// patterns, or may have been. Unless approve agrees, the scan fails as one with inherited patterns does.
 func (e Editor) AskAboutNewPaths(ctx context.Context, o *Options, approve func(paths []string) bool) error {
-	then, had, err := e.patternsOf(o)
-	if err != nil || !had {
+	then, had, unknown, err := e.patternsOf(o)
+	if err != nil || !had && !unknown {
 		return err
 	}
-	replaced, patterns := source.Replaced{Files: memo.Files(e.Home, o.Replaces), Traces: then.Traces}, o.Exclude
+	replaced, patterns := source.Replaced{Files: memo.Files(e.Home, o.Replaces), Traces: then.Traces, Unknown: unknown}, o.Exclude
 	o.Scanned = append(o.Scanned, func(found *source.Source) error { return found.CheckNewPaths(ctx, replaced, patterns, approve) })
 	return nil
 }
