@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/files/bucket"
+	"baton/internal/files/dest"
 	"baton/internal/files/endpoint"
 	"baton/internal/files/objectstore"
 	"baton/internal/files/source"
@@ -41,7 +42,7 @@ func copyIntoBucket(ctx context.Context, client *bucket.Client, from, to string)
 		return err
 	}
 	store := bucket.Store{Client: client, Notes: func(delivery.ID) string { return filepath.Dir(from) }}
-	deposit, err := store.Open(ctx, objectstore.Order{Version: objectstore.Version{Listing: files.Listing()}, Out: to})
+	deposit, err := store.Open(ctx, objectstore.Order{Version: dest.Version{Listing: files.Listing()}, Out: to})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -16,29 +17,77 @@ import (
 	"baton/internal/files/tree"
 )
 
+const updateHint = "if that is a later or earlier version, add --overwrite to turn it into this one; or receive under another prefix"
+
 func stampOf(o object) dest.Stamp {
-	sum := digest.Sum("object stamp", fmt.Appendf(nil, "%q %q", o.key, o.etag))
+	sum := digest.Sum("object stamp", fmt.Appendf(nil, "%q %q %d %d", o.key, o.etag, o.size, o.time))
 	return dest.Stamp(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// refuseConflicts lists all that is in the way and may not be replaced, by the rules for a folder. wrong are the
-// entries, in order, whose objects have the right size and other bytes.
-func (d *deposit) refuseConflicts(wrong []int) error {
+func (d *deposit) rules() dest.Rules {
+	return dest.Rules{Consent: d.Consent, Whole: d.Only.All(), Signed: d.Signed, NeedsOld: d.KeepReplaced}
+}
+
+// verdictOn judges the object that is in the way of an entry. [deposit.recognize] must have seen it.
+func (d *deposit) verdictOn(entry int) dest.Verdict {
+	o := d.found[d.key(entry)]
+	_, named := slices.BinarySearch(d.Consent.Replace, entry)
+	return d.rules().Judge(dest.Case{Named: named || d.Consent.Seen[entry] == stampOf(o), Like: d.like[o.key].Likeness})
+}
+
+// cutWith returns the objects that the package lacks, and that have some verdict. [deposit.recognize] must have seen them.
+func (d *deposit) cutWith(verdict dest.Verdict) []object {
+	var folders map[string]bool
+	return slices.DeleteFunc(d.extra(), func(o object) bool {
+		c := dest.Case{Cut: true, Like: d.like[o.key].Likeness, OnlyLater: d.like[o.key].onlyLater}
+		if c.OnlyLater { // going back replaces a file that has taken a folder's name
+			if folders == nil {
+				folders = keysOf(d.top, d.Listing)
+			}
+			c.OnlyLater = !folders[o.key+"/"]
+		}
+		return d.rules().Judge(c) != verdict
+	})
+}
+
+// cut returns the objects that only earlier versions have, and that this update takes away.
+func (d *deposit) cut() []object { return d.cutWith(dest.SetAside) }
+
+func (d *deposit) extra() (extra []object) {
+	for _, address := range extraAt(d.top, d.Listing, d.found) {
+		extra = append(extra, d.found[strings.TrimPrefix(address, d.top.address(""))])
+	}
+	return extra
+}
+
+// refuseConflicts lists all that is in the way and may not be replaced. wrong are the entries, in order, whose objects
+// have the right size and other bytes.
+func (d *deposit) refuseConflicts(ctx context.Context, wrong []int) error {
+	isInTheWay := func(i int) bool {
+		_, differs := slices.BinarySearch(wrong, i)
+		return d.found[d.key(i)].exists() && (differs || d.targets[i].state == objectstore.Missing)
+	}
+	var doubtful []object
+	if d.Only.All() {
+		doubtful = d.extra()
+	}
+	for _, i := range d.wanted(isInTheWay) {
+		doubtful = append(doubtful, d.found[d.key(i)])
+	}
+	if err := d.recognize(ctx, doubtful); err != nil {
+		return err
+	}
 	var problems tree.Problems
 	staying := maps.Clone(d.found)
 	for _, o := range d.cut() { // see [deposit.makeWay]
 		delete(staying, o.key)
 	}
-	refusal, named, folders := dest.InTheWay{Stamps: map[int]dest.Stamp{}}, map[int]bool{}, foldersOf(staying)
-	for _, i := range d.Consent.Replace {
-		named[i] = true
-	}
+	refusal, folders := dest.InTheWay{Stamps: map[int]dest.Stamp{}}, foldersOf(staying)
 	var seen []int
 	complete := true
 	for i, e := range d.Listing.Entries {
 		key := d.key(i)
 		o, missing := d.found[key], d.targets[i].state == objectstore.Missing
-		_, differs := slices.BinarySearch(wrong, i)
 		if !d.Only.Has(i) {
 			continue
 		}
@@ -50,11 +99,11 @@ func (d *deposit) refuseConflicts(wrong []int) error {
 		case e.Kind == listing.File && folders[key+"/"]:
 			refusal.Blocked = true
 			problems.Add(d.top.address(key+"/"), "is a folder where the package has a file")
-		case !o.exists() || !missing && !differs || d.Consent.Overwrite || named[i] || d.isOtherVersions(o):
+		case !isInTheWay(i):
+		case d.verdictOn(i) == dest.Refuse:
+			refusal.Entries = append(refusal.Entries, i)
 		case d.Consent.Seen[i] == stampOf(o):
 			seen = append(seen, i)
-		default:
-			refusal.Entries = append(refusal.Entries, i)
 		}
 	}
 	if len(refusal.Entries) > 0 { // consent on sight ends with this run, so the next question covers those again
@@ -76,7 +125,10 @@ func (d *deposit) refuseConflicts(wrong []int) error {
 			"give up each with --replace PATH, or receive under another prefix; if another home received the earlier version, first run `baton check` of that version here"))
 	case len(refusal.Entries) > 0:
 		return refusal.With(fault.WithHint(problems.Err("these are in the way, and nothing was changed"), "receive under another prefix, move these away, or replace them with --overwrite"))
-	case complete || d.Consent.AddBeside || d.Consent.ReplacesAny():
+	}
+	if cut := d.cutWith(dest.Refuse); len(cut) > 0 {
+		return fault.WithHint(dest.CutInTheWay(d.top.String(), len(cut), d.top.address(cut[0].key)), updateHint)
+	} else if complete || d.Consent.AddBeside || d.Consent.ReplacesAny() {
 		return nil
 	}
 	extra := extraAt(d.top, d.Listing, d.found)
@@ -85,7 +137,7 @@ func (d *deposit) refuseConflicts(wrong []int) error {
 	}
 	err := fault.Local.Errorf("%s is in the way: it holds objects that are not in the package, such as %s", printable.Text(d.top.String()), printable.Text(extra[0]))
 	if len(d.others) > 0 {
-		return refusal.With(fault.WithHint(err, "if that is a later or earlier version, add --overwrite to turn it into this one; or receive under another prefix"))
+		return refusal.With(fault.WithHint(err, updateHint))
 	}
 	return refusal.With(fault.WithHint(err, "receive under another prefix, or add the package to this one with --add-beside"))
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"baton/internal/core/delivery"
 	"baton/internal/core/listing"
 	"baton/internal/files/objectstore"
@@ -32,10 +34,12 @@ type deposit struct {
 	facts     facts
 	probed    bool
 	copyBytes int64
+	reading   *semaphore.Weighted // see [deposit.withBytes]
 	notes     *notes
 	found     map[string]object // what the latest listing had at top and below it
 	others    []otherVersion
-	oldFiles  string // see [objectstore.Outcome]
+	like      map[string]likeness // by key, of the objects that may have to go
+	oldFiles  string              // see [objectstore.Outcome]
 
 	ctx       context.Context // of the uploads; its cause is the first failure
 	fail      context.CancelCauseFunc
@@ -51,8 +55,8 @@ type deposit struct {
 // A target is the object of one entry.
 type target struct {
 	state  objectstore.State
-	etag   string // of what is under its key, or ""
-	unread bool   // this run has written it, and the server has checked no checksum
+	there  voucher // of what is under its key
+	unread bool    // this run has written it, and the server has checked no checksum
 }
 
 // Open implements [objectstore.Store].
@@ -61,7 +65,9 @@ func (s Store) Open(ctx context.Context, order objectstore.Order) (_ objectstore
 	if err != nil {
 		return nil, err
 	}
-	d := &deposit{Store: s, Order: order, copyBytes: copyBytes, out: out, top: out.child(order.Listing.Name), layout: order.Listing.Layout(), targets: make([]target, len(order.Listing.Entries))}
+	d := &deposit{Store: s, Order: order, copyBytes: copyBytes, like: map[string]likeness{}, out: out, top: out.child(order.Listing.Name), layout: order.Listing.Layout(), targets: make([]target, len(order.Listing.Entries))}
+	d.reading = semaphore.NewWeighted(aheadBytes)
+	d.Consent.Replace = slices.Sorted(slices.Values(d.Consent.Replace))
 	if err := d.refuseUnfit(); err != nil {
 		return nil, err
 	} else if d.notes, err = s.openNotes(order.ID, d.top); err != nil {
@@ -103,15 +109,15 @@ func (d *deposit) survey(ctx context.Context) (err error) {
 	}
 	for i, e := range d.Listing.Entries {
 		o, t := d.found[d.key(i)], &d.targets[i]
-		switch t.etag = o.etag; {
+		switch t.there = voucherOf(o); {
 		case !o.exists() || o.size != e.Size || e.Kind == listing.Symlink:
-		case e.Size == 0 || o.etag != "" && o.etag == d.notes.saved[i]:
+		case e.Size == 0 || o.etag != "" && d.notes.saved[i].covers(o):
 			t.state = objectstore.Saved
 		default:
 			t.state = objectstore.Unverified
 		}
 	}
-	if err := d.refuseConflicts(nil); err != nil {
+	if err := d.refuseConflicts(ctx, nil); err != nil {
 		return err
 	}
 	if len(d.wanted(func(i int) bool { return d.targets[i].state == objectstore.Missing })) > 0 {
@@ -147,7 +153,7 @@ func (d *deposit) readKept(which func(target) bool) {
 	objects := make([]object, len(d.targets))
 	for i, t := range d.targets {
 		if which(t) {
-			objects[i] = object{key: d.key(i), etag: t.etag, size: d.Listing.Entries[i].Size}
+			objects[i] = object{key: d.key(i), etag: t.there.ETag, size: d.Listing.Entries[i].Size}
 		}
 	}
 	if d.kept != nil {
@@ -159,14 +165,14 @@ func (d *deposit) readKept(which func(target) bool) {
 func (d *deposit) State(entry int) objectstore.State { return d.targets[entry].state }
 
 func (d *deposit) Settle(ctx context.Context, wrong []int) error {
-	if err := d.refuseConflicts(wrong); err != nil {
+	if err := d.refuseConflicts(ctx, wrong); err != nil {
 		return err
 	}
 	for _, i := range wrong {
 		d.targets[i].state = objectstore.Missing
 	}
 	for _, i := range d.wanted(func(i int) bool { return d.targets[i].state != objectstore.Missing }) {
-		if err := d.save(i, d.targets[i].etag); err != nil {
+		if err := d.save(i, d.targets[i].there); err != nil {
 			return err
 		} else if err := d.abort(ctx, d.top, d.notes, i); err != nil {
 			return err
@@ -185,18 +191,12 @@ func (d *deposit) Settle(ctx context.Context, wrong []int) error {
 	return d.makeWay(ctx)
 }
 
-// save notes that the object with an ETag has an entry's bytes.
-func (d *deposit) save(entry int, etag string) error {
+// save notes that the object which v covers has an entry's bytes.
+func (d *deposit) save(entry int, v voucher) error {
 	d.mu.Lock()
-	t := &d.targets[entry]
-	t.state, t.etag, t.unread = objectstore.Saved, etag, false
+	d.targets[entry] = target{state: objectstore.Saved, there: v}
 	d.mu.Unlock()
-	d.notes.mu.Lock()
-	known := d.notes.saved[entry] == etag
-	if d.notes.mu.Unlock(); known || etag == "" {
-		return nil
-	}
-	return d.notes.add(note{Entry: entry, Saved: etag})
+	return d.notes.vouch(entry, v)
 }
 
 // eachUnit calls visit for the share of each wanted object or part in a range, until it fails.
@@ -248,7 +248,7 @@ func (d *deposit) ReadAt(p []byte, off int64) error {
 	kept := d.kept
 	d.mu.Unlock()
 	whole := listing.Range{Off: off, Length: int64(len(p))}
-	if kept.has(whole) {
+	if kept.Has(whole) {
 		return kept.ReadAt(p, off)
 	}
 	return d.eachUnit(whole, func(id unitID, _, in, from, to int64) error {

@@ -23,7 +23,7 @@ import (
 
 func orderOf(name string, size int64) objectstore.Order {
 	l := &listing.Listing{Name: name, Entries: []listing.Entry{{Kind: listing.File, Size: size}}}
-	return objectstore.Order{Version: objectstore.Version{Listing: l}, Out: "s3://b/in"}
+	return objectstore.Order{Version: dest.Version{Listing: l}, Out: "s3://b/in"}
 }
 
 func (f *fake) store(t *testing.T) Store {
@@ -129,7 +129,7 @@ func TestALargeObjectIsSetAsideInParts(t *testing.T) {
 func TestAnEarlierVersionCanBeReadAfterAnUploadHasFailed(t *testing.T) {
 	f := newFake(t, map[string][]byte{"in/old": []byte("abcd")})
 	d, got := open(t, f.store(t), orderOf("a", 1)), make([]byte, 4)
-	copies, err := d.Copies(t.Context(), orderOf("old", 4).Listing)
+	copies, err := d.Copies(t.Context(), orderOf("old", 4).Version)
 	treetest.Must(t, err)
 	defer copies[0].Close()
 	d.fail(errors.New("access denied"))
@@ -151,9 +151,9 @@ func TestATornNoteSpoilsNoOther(t *testing.T) {
 	treetest.Must(t, os.WriteFile(path, []byte(`{"place":"s3://b/a"}`+"\n"+`{"entry":1,"saved":"one"}`+"\n"+`{"entry":2,"sav`), 0o600))
 	n, err := openNotes(path, note{})
 	treetest.Must(t, err)
-	treetest.Must(t, n.add(note{Entry: 3, Saved: "three"}))
+	treetest.Must(t, n.add(note{Entry: 3, voucher: voucher{ETag: "three"}}))
 	n.close()
-	if r, err := recall(path); err != nil || len(r.saved) != 2 || r.saved[1] != "one" || r.saved[3] != "three" {
+	if r, err := recall(path); err != nil || len(r.saved) != 2 || r.saved[1].ETag != "one" || r.saved[3].ETag != "three" {
 		t.Errorf("got %v, %v", r, err)
 	}
 }

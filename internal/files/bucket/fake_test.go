@@ -33,6 +33,7 @@ type fake struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	etags   map[string]string
+	times   map[string]time.Time
 	classes map[string]string
 	parts   map[int][]byte
 }
@@ -51,7 +52,7 @@ func useEnvironment(t *testing.T, variables ...string) {
 }
 
 func newFake(t *testing.T, objects map[string][]byte) *fake {
-	f := &fake{objects: map[string][]byte{}, etags: map[string]string{}, classes: map[string]string{}, parts: map[int][]byte{}}
+	f := &fake{objects: map[string][]byte{}, etags: map[string]string{}, times: map[string]time.Time{}, classes: map[string]string{}, parts: map[int][]byte{}}
 	for key, data := range objects {
 		f.put(key, data)
 	}
@@ -68,7 +69,21 @@ func (f *fake) put(key string, data []byte) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.objects[key], f.etags[key] = data, fmt.Sprintf(`"%x"`, md5.Sum(data))
+	f.times[key] = time.Now().UTC()
 	return f.etags[key]
+}
+
+// edit changes an object a minute after it was written, and leaves its ETag.
+func (f *fake) edit(key string, data []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.objects[key], f.times[key] = data, f.times[key].Add(time.Minute)
+}
+
+func (f *fake) timeOf(key string) time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.times[key]
 }
 
 func (f *fake) get(key string) (data []byte, etag string) {
@@ -102,6 +117,9 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "<R><UploadId>1</UploadId></R>")
 	case query.Has("uploadId"):
 		f.servePart(w, r, key, body)
+	case r.Header.Get("X-Amz-Copy-Source") != "":
+		data, _ = f.get(strings.TrimPrefix(r.Header.Get("X-Amz-Copy-Source"), "b/"))
+		fmt.Fprintf(w, "<CopyObjectResult><ETag>%s</ETag></CopyObjectResult>", f.put(key, data))
 	case r.Method == http.MethodPut:
 		w.Header().Set("ETag", f.put(key, body))
 	case r.Method == http.MethodDelete:
@@ -114,7 +132,7 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		w.Header().Set("ETag", etag)
 		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Time{}, counted{bytes.NewReader(data), &f.read})
+		http.ServeContent(w, r, "", f.timeOf(key), counted{bytes.NewReader(data), &f.read})
 	}
 }
 
@@ -152,7 +170,8 @@ func (f *fake) list(w io.Writer, query url.Values) {
 	from, _ := strconv.Atoi(query.Get("continuation-token"))
 	fmt.Fprintf(w, "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", from+2 < len(keys), from+2)
 	for _, key := range keys[from:min(from+2, len(keys))] {
-		fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><StorageClass>%s</StorageClass></Contents>", url.QueryEscape(key), f.etags[key], len(f.objects[key]), f.classes[key])
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><StorageClass>%s</StorageClass><LastModified>%s</LastModified></Contents>",
+			url.QueryEscape(key), f.etags[key], len(f.objects[key]), f.classes[key], f.times[key].Format(time.RFC3339))
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
 }

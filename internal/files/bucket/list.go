@@ -155,10 +155,10 @@ func (c *Client) head(ctx context.Context, p place) (object, *s3.HeadObjectOutpu
 	// Such an answer has no body to say why. AWS gives 400 for expired keys, and 403 for a free key to those who may
 	// list only a part of the bucket.
 	if status := statusOf(err); status == http.StatusBadRequest || status == http.StatusForbidden {
-		listed, unlistable := c.isListed(ctx, p)
-		if free = unlistable == nil && !listed; unlistable != nil {
+		listed, unlistable := c.listOne(ctx, p)
+		if free = unlistable == nil && !listed.exists(); unlistable != nil {
 			err = unlistable
-		} else if listed {
+		} else if listed.exists() {
 			got, err = ask()
 		}
 	}
@@ -170,10 +170,13 @@ func (c *Client) head(ctx context.Context, p place) (object, *s3.HeadObjectOutpu
 	return object{p.key, bare(got.ETag), aws.ToInt64(got.ContentLength), seconds(got.LastModified), types.ObjectStorageClass(got.StorageClass)}, got, nil
 }
 
-func (c *Client) isListed(ctx context.Context, p place) (listed bool, _ error) {
+// listOne returns the line that a listing has for p's own key, if any.
+func (c *Client) listOne(ctx context.Context, p place) (listed object, _ error) {
 	err := c.eachPage(ctx, p, s3.ListObjectsV2Input{Prefix: &p.key, Delimiter: new("/")}, func(keys []object, _ []string) bool {
-		listed = slices.ContainsFunc(keys, func(o object) bool { return o.key == p.key })
-		return !listed
+		if at := slices.IndexFunc(keys, func(o object) bool { return o.key == p.key }); at >= 0 {
+			listed = keys[at]
+		}
+		return !listed.exists()
 	})
 	return listed, err
 }

@@ -1,10 +1,11 @@
 package bucket
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,13 +26,13 @@ type note struct {
 	Place  string `json:"place,omitempty"` // the package's address
 
 	Entry    int     `json:"entry,omitempty"`
-	Saved    string  `json:"saved,omitempty"` // an object with this ETag has the entry's bytes
+	voucher          // the object that it covers has the entry's bytes
 	Upload   *upload `json:"upload,omitempty"`
 	Part     *part   `json:"part,omitempty"`
 	Closed   bool    `json:"closed,omitempty"`    // the entry's upload has ended, one way or the other
 	Whole    bool    `json:"whole,omitempty"`     // all of the package has arrived
 	OldFiles *string `json:"old_files,omitempty"` // the prefix of an unfinished update's old objects, or "" once it is finished
-	SetAside *aside  `json:"set_aside,omitempty"`
+	SetAside *aside  `json:"copied,omitempty"`
 	Probe    string  `json:"probe,omitempty"` // the hidden name under which every run probes the server
 }
 
@@ -55,20 +56,22 @@ type part struct {
 
 // An aside is an object of which an update has made a copy among the old files.
 type aside struct {
-	Key  string `json:"key"`
-	ETag string `json:"etag"`
+	Key     string  `json:"key"`
+	Object  voucher `json:"object"`
+	CopyKey string  `json:"copy_key"`
+	Copy    voucher `json:"copy"`
 }
 
 // recalled is what the home has noted of one delivery in one place. A lost or torn line costs only time: an object
 // with no note is read and verified, and a part with no note is sent again.
 type recalled struct {
 	server, place string
-	saved         map[int]string
+	saved         map[int]voucher
 	uploads       map[int]*upload
 	oldFiles      string
 	probe         string
 	whole         bool
-	asides        map[string]string // ETags, by key
+	asides        map[string]aside // by key
 }
 
 func (s Store) notesFile(id delivery.ID, top place) string {
@@ -76,26 +79,35 @@ func (s Store) notesFile(id delivery.ID, top place) string {
 	return filepath.Join(s.Notes(id), fmt.Sprintf("%s%x", notesPrefix, sum[:8]))
 }
 
+// recall reads line by line, since the notes of a large package have hundreds of megabytes.
 func recall(path string) (*recalled, error) {
-	data, err := disk.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	r := &recalled{saved: map[int]voucher{}, uploads: map[int]*upload{}, asides: map[string]aside{}}
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
 		return nil, fault.Local.Wrap(err)
 	}
-	r := &recalled{saved: map[int]string{}, uploads: map[int]*upload{}, asides: map[string]string{}}
-	for line := range bytes.Lines(data) {
+	defer file.Close()
+	for lines := bufio.NewReader(file); ; {
+		line, err := lines.ReadBytes('\n')
 		if n := (note{}); json.Unmarshal(line, &n) == nil {
 			r.apply(n)
 		}
+		if errors.Is(err, io.EOF) {
+			return r, nil
+		} else if err != nil {
+			return nil, fault.Local.Wrap(err)
+		}
 	}
-	return r, nil
 }
 
 func (r *recalled) apply(n note) {
 	switch open := r.uploads[n.Entry]; {
 	case n.Place != "":
 		r.server, r.place = n.Server, n.Place
-	case n.Saved != "":
-		r.saved[n.Entry] = n.Saved
+	case n.ETag != "":
+		r.saved[n.Entry] = n.voucher
 	case n.Upload != nil:
 		n.Upload.parts, r.uploads[n.Entry] = map[int32]part{}, n.Upload
 	case n.Part != nil && open != nil:
@@ -103,13 +115,13 @@ func (r *recalled) apply(n note) {
 	case n.Closed:
 		delete(r.uploads, n.Entry)
 	case n.OldFiles != nil:
-		r.oldFiles, r.asides = *n.OldFiles, map[string]string{}
+		r.oldFiles, r.asides = *n.OldFiles, map[string]aside{}
 	case n.Probe != "":
 		r.probe = n.Probe
 	case n.Whole:
 		r.whole = true
 	case n.SetAside != nil:
-		r.asides[n.SetAside.Key] = n.SetAside.ETag
+		r.asides[n.SetAside.Key] = *n.SetAside
 	}
 }
 
@@ -166,6 +178,17 @@ func (n *notes) keep(line note) error {
 		return err
 	}
 	return fault.Local.Wrap(n.file.Sync())
+}
+
+// vouch notes that the object which v covers has an entry's bytes.
+func (n *notes) vouch(entry int, v voucher) error {
+	n.mu.Lock()
+	old := n.saved[entry]
+	n.mu.Unlock()
+	if v.Own = v.Own || old.Own && old.includes(v); v == old || v.ETag == "" {
+		return nil
+	}
+	return n.add(note{Entry: entry, voucher: v})
 }
 
 func (n *notes) upload(entry int) *upload {

@@ -22,7 +22,7 @@ type Use struct {
 	Whole   bool
 	Partial bool // an upload is open, whose parts are billed
 
-	file string
+	file, server, place string
 }
 
 // Uses returns those that the notes in a delivery's folder have, as far as they can be read. It calls no server.
@@ -31,7 +31,7 @@ func Uses(notesFolder string) (all []Use) {
 	for _, f := range files {
 		if path := filepath.Join(notesFolder, f.Name()); strings.HasPrefix(f.Name(), notesPrefix) {
 			if r, err := recall(path); err == nil && strings.Count(r.place, "/") > 2 { // a check may have had a whole bucket
-				all = append(all, Use{r.place[:strings.LastIndex(r.place, "/")], len(r.saved), r.whole, len(r.uploads) > 0, path})
+				all = append(all, Use{r.place[:strings.LastIndex(r.place, "/")], len(r.saved), r.whole, len(r.uploads) > 0, path, r.server, r.place})
 			}
 		}
 	}

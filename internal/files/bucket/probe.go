@@ -77,7 +77,8 @@ func (c *Client) refuseObjectAbove(ctx context.Context, out place) error {
 		o, _, err := c.head(ctx, out)
 		taken := o.exists()
 		if taken && o.size == 0 { // some servers answer for a folder as for an empty object
-			taken, err = c.isListed(ctx, out)
+			o, err = c.listOne(ctx, out)
+			taken = o.exists()
 		}
 		if err != nil && statusOf(err) != http.StatusForbidden { // the keys may reach no further than the prefix
 			return err

@@ -90,7 +90,7 @@ func (r *reader) ReadAt(p []byte, off int64) error {
 		return nil
 	case !r.layout.Holds(wanted):
 		return tree.Failure("read", r.top.String(), tree.ErrShort)
-	case !r.has(wanted):
+	case !r.Has(wanted):
 		return tree.Failure("read", r.top.String(), fs.ErrNotExist)
 	}
 	var failed error
@@ -106,8 +106,8 @@ func (r *reader) ReadAt(p []byte, off int64) error {
 	return failed
 }
 
-// has reports whether all wanted entries in a range have objects.
-func (r *reader) has(wanted listing.Range) bool {
+// Has reports whether all wanted entries in a range have objects.
+func (r *reader) Has(wanted listing.Range) bool {
 	for span := range r.layout.Spans(wanted) {
 		if r.only.Has(span.Entry) && !r.objects[span.Entry].exists() {
 			return false

@@ -172,7 +172,7 @@ func (c *Client) abort(ctx context.Context, in place, n *notes, entry int) error
 func (c *Client) remove(ctx context.Context, in place, o object) error {
 	ask := &s3.DeleteObjectInput{Bucket: &in.bucket, Key: &o.key}
 	if o.etag != "" {
-		if now, _, err := c.head(ctx, place{in.bucket, o.key}); err != nil || now.etag != o.etag {
+		if same, err := c.stillHas(ctx, place{in.bucket, o.key}, voucherOf(o)); err != nil || !same {
 			return err
 		}
 		ask.IfMatch = quoted(o.etag)

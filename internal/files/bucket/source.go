@@ -136,7 +136,7 @@ func (s *snapshot) Listing() *listing.Listing { return s.listing }
 func (s *snapshot) Fingerprint() digest.Hash {
 	sum := digest.Sum("bucket stamp", fmt.Appendf(nil, "%q %q", s.client.server, s.top.bucket))
 	for _, o := range s.objects {
-		sum = digest.Sum("bucket stamp", sum[:], fmt.Appendf(nil, "%q %q %d", o.key, o.etag, o.size))
+		sum = digest.Sum("bucket stamp", sum[:], fmt.Appendf(nil, "%q %q %d %d", o.key, o.etag, o.size, o.time))
 	}
 	return sum
 }
@@ -155,7 +155,7 @@ func (s *snapshot) Unchanged(ctx context.Context) (bool, error) {
 			s.changed = s.listing.Path(i)
 		case l.Inner(i) != s.listing.Inner(i) && slices.Compare(strings.Split(l.Inner(i), "/"), strings.Split(s.listing.Inner(i), "/")) < 0:
 			s.changed = l.Path(i)
-		case l.Inner(i) != s.listing.Inner(i) || objects[i].etag != s.objects[i].etag || objects[i].size != s.objects[i].size:
+		case l.Inner(i) != s.listing.Inner(i) || !voucherOf(s.objects[i]).covers(objects[i]):
 			s.changed = s.listing.Path(i)
 		default:
 			continue

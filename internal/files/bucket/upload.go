@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"strings"
+	"time"
 
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton/internal/core/fault"
@@ -50,57 +51,66 @@ func (d *deposit) send(ctx context.Context, u *unit) error {
 
 func (d *deposit) put(ctx context.Context, entry int, b body, sums headers) error {
 	key, token, next := d.key(entry), rand.Text(), tries(ctx, b)
-	return d.publish(ctx, entry, token, !d.facts.conditions, func(when condition) (string, error) {
-		return call(ctx, d.Client, "write", d.top.address(key), func() (string, error) {
+	return d.publish(ctx, entry, token, !d.facts.conditions, func(when condition) (voucher, error) {
+		return call(ctx, d.Client, "write", d.top.address(key), func() (voucher, error) {
+			began := time.Now()
 			got, err := d.s3.PutObject(ctx, &s3.PutObjectInput{
 				Bucket: &d.top.bucket, Key: &key, Body: next(), ContentLength: new(b.Size()), Metadata: d.metadata(entry, token),
 				ChecksumCRC64NVME: sums.crc, ContentMD5: sums.md5, IfMatch: when.match, IfNoneMatch: when.noneMatch,
 			})
 			if hasCode(err, "ConditionalRequestConflict") { // the repeat shows who has won
-				return "", errRace
+				return voucher{}, errRace
 			} else if err != nil {
-				return "", err
+				return voucher{}, err
 			}
-			return bare(got.ETag), nil
+			written := voucher{ETag: bare(got.ETag), Size: b.Size()}
+			if answered, dated := awsmiddleware.GetServerTime(got.ResultMetadata); dated {
+				written = written.during(answered.Add(-time.Since(began)), answered)
+			}
+			return written, nil
 		})
 	})
 }
 
 var errRace = errors.New("another request is writing to that key")
 
-// publish has write give an entry's object its key, in place of what was found there and of nothing else. With
-// lookFirst it does not count on the server for that.
-func (d *deposit) publish(ctx context.Context, entry int, token string, lookFirst bool, write func(condition) (etag string, _ error)) error {
+// publish has write give an entry's object its key, in place of what was found there and of nothing else. It counts on
+// the server for that only if the key was free and lookFirst is not set, since a condition knows only the ETag.
+func (d *deposit) publish(ctx context.Context, entry int, token string, lookFirst bool, write func(condition) (voucher, error)) error {
 	at := place{d.top.bucket, d.key(entry)}
 	d.mu.Lock()
-	old := d.targets[entry].etag
+	old := d.targets[entry].there
 	d.mu.Unlock()
-	if lookFirst {
-		if now, _, err := d.head(ctx, at); err != nil {
+	if lookFirst || old.ETag != "" {
+		if same, err := d.stillHas(ctx, at, old); err != nil {
 			return err
-		} else if now.etag != old {
+		} else if !same {
 			return errOtherWriter(at.address(at.key))
 		}
 	}
 	var when condition
 	if d.facts.conditions {
-		when = replacing(old)
+		when = replacing(old.ETag)
 	}
-	etag, err := write(when)
+	written, err := write(when)
 	refused := statusOf(err) == http.StatusPreconditionFailed || hasCode(err, "NoSuchKey")
-	if refused || isGone(err) || err == nil && etag == "" { // an earlier try may have succeeded
+	if refused || isGone(err) || err == nil && written.ETag == "" { // an earlier try may have succeeded
 		if own, failed := d.ownObject(ctx, entry, token); failed != nil {
 			return failed
 		} else if own.exists() {
-			etag, err = own.etag, nil
+			written, err = voucherOf(own), nil
 		} else if !isGone(err) {
 			return errOtherWriter(at.address(at.key))
 		}
+	} else if err == nil && written.To == 0 { // the answer does not say what time the object has
+		var now object
+		now, _, err = d.head(ctx, at)
+		written = written.during(time.Unix(0, now.time), time.Unix(0, now.time))
 	}
 	if err != nil {
 		return err
 	}
-	return d.wrote(entry, etag, d.facts.checksum)
+	return d.wrote(entry, written)
 }
 
 // ownObject returns an entry's object if the write with that token has made it. Any empty one will do for an entry
@@ -114,14 +124,13 @@ func (d *deposit) ownObject(ctx context.Context, entry int, token string) (objec
 }
 
 // wrote counts an object as saved, but notes it only if the server has checked its bytes. See [deposit.readBack].
-func (d *deposit) wrote(entry int, etag string, by checksum) error {
-	if by != noChecksum || d.Listing.Entries[entry].Size == 0 {
-		return d.save(entry, etag)
+func (d *deposit) wrote(entry int, v voucher) error {
+	if v.Own = true; d.facts.checksum != noChecksum || d.Listing.Entries[entry].Size == 0 {
+		return d.save(entry, v)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	t := &d.targets[entry]
-	t.state, t.etag, t.unread = objectstore.Saved, etag, true
+	d.targets[entry] = target{state: objectstore.Saved, there: v, unread: true}
 	return nil
 }
 
@@ -171,7 +180,10 @@ func (d *deposit) finish(ctx context.Context, entry int, u *upload) error {
 		return nil
 	}
 	// Some servers take conditions on a put, and not here.
-	err := d.publish(ctx, entry, u.Token, true, func(when condition) (string, error) { return d.join(ctx, d.top, u, when) })
+	err := d.publish(ctx, entry, u.Token, true, func(when condition) (voucher, error) {
+		etag, err := d.join(ctx, d.top, u, when)
+		return voucher{ETag: etag, Size: d.Listing.Entries[entry].Size}, err
+	})
 	if isGone(err) {
 		return nil
 	} else if err != nil {
@@ -187,13 +199,6 @@ func (d *deposit) resume(ctx context.Context, entry int) error {
 		return d.abort(ctx, d.top, d.notes, entry)
 	} else if !d.Only.Has(entry) {
 		return nil
-	}
-	if t := d.targets[entry]; t.state == objectstore.Unverified && u.Checksum != noChecksum && strings.HasSuffix(t.etag, fmt.Sprint("-", len(u.parts))) {
-		if own, err := d.ownObject(ctx, entry, u.Token); err != nil {
-			return err
-		} else if own.etag == t.etag { // that run was stopped while the server joined the parts
-			return errors.Join(d.save(entry, own.etag), d.notes.add(note{Entry: entry, Closed: true}))
-		}
 	}
 	if err := d.probeOnce(ctx); err != nil {
 		return err

@@ -80,11 +80,11 @@ func (v *view) Verified() {
 	}
 	defer n.close()
 	for i, o := range v.objects {
-		if o.etag != "" && n.saved[i] != o.etag && n.add(note{Entry: i, Saved: o.etag}) != nil {
+		if v.only.Has(i) && n.vouch(i, voucherOf(o)) != nil {
 			return
 		}
 	}
-	if !n.whole {
+	if v.only.All() && !n.whole {
 		_ = n.add(note{Whole: true})
 	}
 }

@@ -70,7 +70,7 @@ func (d *Dest) refuseUnproved(ctx context.Context, found findings, uncompared bo
 			refusal.Blocked, what = true, what+", and such a folder is never replaced"
 		case isNew:
 			refusal.Entries, what = append(refusal.Entries, i), "has changed since it was named"
-		case d.consent.lasts(i) || d.proved[i] != nil:
+		case d.proved[i] != nil || d.rules().Judge(Case{Named: d.consent.lasts(i)}) != Refuse:
 			continue
 		case d.consent.names(i):
 			seen = append(seen, i)

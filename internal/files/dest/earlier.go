@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/filesum"
@@ -69,24 +70,37 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 				sent = append(sent, a.state(at))
 			}
 		}
-		now, err := d.recognize(ctx, d.nameOf(d.listing, i), how, sent)
-		mu.Lock()
-		defer mu.Unlock()
-		proved[i] = now
+		now, like, err := d.recognize(ctx, d.nameOf(d.listing, i), how, sent)
+		if verdict := d.rules().Judge(Case{Like: like}); now != nil && verdict != Refuse {
+			mu.Lock()
+			defer mu.Unlock()
+			now.Summed, proved[i] = verdict == Delete, now // see [step.isProved]
+		}
 		return err
 	})
 }
 
-// recognize is [area.match], except that a file which the home has no sum of need only have its size. Its state then
-// has no sum either, and so the update keeps it.
-func (d *Dest) recognize(ctx context.Context, name string, how scrutiny, sent []state) (*state, error) {
+// rules never need the old files, since all new ones are staged before the first move.
+func (d *Dest) rules() Rules {
+	return Rules{Consent: d.consent, Whole: d.only.All(), Signed: d.series != nil && d.series.This.Signed}
+}
+
+// recognize returns what is under a name, and how like it is to the likest of some states. It returns nil for [Unlike].
+func (d *Dest) recognize(ctx context.Context, name string, how scrutiny, sent []state) (*state, Likeness, error) {
 	summed := slices.DeleteFunc(slices.Clone(sent), func(s state) bool { return !s.Summed })
-	if now, err := d.area.match(ctx, name, d.clock, how, summed...); now != nil || err != nil {
-		return now, err
+	if now, err := d.area.match(ctx, name, d.clock, how, summed...); err != nil {
+		return nil, Unlike, err
+	} else if now != nil && now.Summed {
+		return now, SameBytes, nil
+	} else if now != nil {
+		return now, SameMarks, nil
 	}
 	now, err := d.area.stateAt(name, d.clock)
-	if err != nil || !slices.ContainsFunc(sent, func(s state) bool { return !s.Summed && s.resembles(now) }) {
-		return nil, nil //nolint:nilerr // it is in the way, and the refusal names it
+	sized := slices.DeleteFunc(slices.Clone(sent), func(s state) bool { return err != nil || s.Summed || !s.resembles(now) })
+	if len(sized) == 0 {
+		return nil, Unlike, nil
+	} else if slices.ContainsFunc(sized, func(s state) bool { return sameTime(time.Unix(0, now.ModTime), time.Unix(0, s.ModTime)) }) {
+		return &now, SameMarks, nil
 	}
-	return &now, nil
+	return &now, SameSize, nil
 }

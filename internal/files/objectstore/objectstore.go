@@ -33,20 +33,14 @@ type Store interface {
 
 // An Order is a package that is to be stored.
 type Order struct {
-	Version
+	dest.Version
 	Out     string // the address that gets the package, under its name
 	Only    listing.Selection
 	Consent dest.Consent
 	// Earlier and Later are the other versions that the home has received, the latest first.
-	Earlier, Later []Version
+	Earlier, Later []dest.Version
 	// KeepReplaced says that no relay has the bytes of what is replaced, and that other objects may need them.
 	KeepReplaced bool
-}
-
-// A Version is one delivery of a package.
-type Version struct {
-	ID      delivery.ID
-	Listing *listing.Listing
 }
 
 // A State is what is known of an entry's object.
@@ -68,8 +62,8 @@ type Deposit interface {
 	Settle(ctx context.Context, wrong []int) error
 	// Holds reports whether some object is one that the home has saved for another version.
 	Holds(delivery.ID) bool
-	// Copies returns what may hold the bytes of an earlier version. Nobody has checked those.
-	Copies(context.Context, *listing.Listing) ([]Files, error)
+	// Copies returns what may hold the bytes of an earlier version, anywhere on the server. Nobody has checked those.
+	Copies(context.Context, dest.Version) ([]Files, error)
 	// Outcome describes what Commit has left.
 	Outcome() Outcome
 }
@@ -87,6 +81,8 @@ type Outcome struct {
 type Files interface {
 	endpoint.Reader
 	io.Closer
+	// Has reports whether there are objects for all of a range. It makes no request.
+	Has(listing.Range) bool
 }
 
 // A View is a package that is being checked.

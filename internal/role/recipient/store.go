@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
+	"baton/internal/files/dest"
 	"baton/internal/files/endpoint"
 	"baton/internal/files/objectstore"
 )
@@ -99,12 +101,12 @@ func (s *storage) step(ctx context.Context, job machine.Job) (machine.Event, err
 }
 
 func (o *Options) order(l *listing.Listing, only listing.Selection) objectstore.Order {
-	return objectstore.Order{Version: objectstore.Version{ID: o.Delivery, Listing: l}, Out: o.Out, Only: only, Consent: o.Consent}
+	return objectstore.Order{Version: dest.Version{ID: o.Delivery, Listing: l}, Out: o.Out, Only: only, Consent: o.Consent}
 }
 
-func versionsOf(all []*earlier) (versions []objectstore.Version) {
+func versionsOf(all []*earlier) (versions []dest.Version) {
 	for _, e := range all {
-		versions = append(versions, objectstore.Version{ID: e.ID, Listing: e.Listing})
+		versions = append(versions, e.Version)
 	}
 	return versions
 }
@@ -121,6 +123,7 @@ func (s *storage) prepare(ctx context.Context) (plan download.Plan, err error) {
 	}
 	order := s.order(p.listing, p.only)
 	order.Earlier, order.Later, order.KeepReplaced = versionsOf(s.earlier), versionsOf(s.later), s.record.ChangesOnly()
+	order.Signed = s.me.State == record.Complete
 	s.Progress.Phase("preparing the destination", 0)
 	if s.deposit, err = s.Store.Open(ctx, order); err != nil {
 		return plan, err
@@ -135,6 +138,8 @@ func (s *storage) prepare(ctx context.Context) (plan download.Plan, err error) {
 	s.opened.Store(true)
 	if count, _ := p.bytes(filter(p.wanted(), s.isDoubtful)); count > 0 {
 		return download.Plan{Check: true}, nil
+	} else if s.record.ChangesOnly() { // the empty plan leads to [storage.settle], once the recipe is there
+		return download.Plan{}, nil
 	}
 	return s.settle(ctx)
 }
@@ -258,7 +263,9 @@ func (s *storage) settle(ctx context.Context) (plan download.Plan, err error) {
 		}
 	}
 	p.sums.awaitTrail()
-	if err := s.deposit.Settle(ctx, slices.Sorted(maps.Keys(s.wrong))); err != nil {
+	if err := s.refuseHopeless(ctx); err != nil {
+		return plan, err
+	} else if err := s.deposit.Settle(ctx, slices.Sorted(maps.Keys(s.wrong))); err != nil {
 		return plan, err
 	}
 	kept := setOf(filter(p.wanted(), func(index int) bool { return p.whole(index) && s.into.Kept(rangeOf(s.geometry, index)) }))
@@ -266,6 +273,19 @@ func (s *storage) settle(ctx context.Context) (plan download.Plan, err error) {
 		p.sums.recall(index, s.saved.get(index))
 	}
 	return s.fill(outset{ledger: blankLedger(s.geometry.Pieces()), verified: kept}), nil
+}
+
+// refuseHopeless fails if a version with only changes needs a file that no copy has. A store can't stage, so that must
+// show before the first object is replaced.
+func (s *storage) refuseHopeless(ctx context.Context) error {
+	if !s.record.ChangesOnly() || s.recipe == nil {
+		return nil
+	}
+	isToWrite := func(index int) bool {
+		wrong := slices.ContainsFunc(s.entriesIn(index, objectstore.Unverified), func(entry int) bool { return s.wrong[entry] })
+		return (wrong || len(s.entriesIn(index, objectstore.Missing)) > 0) && !s.into.Kept(rangeOf(s.geometry, index))
+	}
+	return (&patching{transfer: s.transfer}).checkCopies(ctx, s, filter(s.pkg.wanted(), isToWrite))
 }
 
 // site implements [builder].
@@ -276,13 +296,18 @@ func (s *storage) site(ctx context.Context, p *patching) (_ *site, err error) {
 		if !related {
 			continue
 		}
-		found, err := s.deposit.Copies(ctx, e.Listing)
+		found, err := s.deposit.Copies(ctx, e.Version)
 		for _, files := range found {
 			at.addCopy(files, places)
 		}
 		if err != nil {
 			at.close()
 			return nil, err
+		}
+		for _, folder := range foldersAround(placesOf(s.Home, e.ID)) {
+			if files := s.openFarCopy(filepath.Join(folder, e.Listing.Name), e.Listing); files != nil {
+				at.addCopy(files, places)
+			}
 		}
 	}
 	return at, nil

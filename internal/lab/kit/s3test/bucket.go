@@ -3,6 +3,7 @@ package s3test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -31,6 +32,7 @@ type Bucket struct {
 
 	t       testing.TB
 	s3      *s3.Client
+	filer   string
 	hook    atomic.Pointer[Hook]
 	uploads sync.Map // the key of each upload that has got a part, by its id
 	callers sync.Map // the address of each open connection to the proxy
@@ -44,7 +46,7 @@ func (s *Server) NewBucket(t testing.TB) *Bucket {
 	t.Helper()
 	ct.NeedPrograms(t, s.Program)
 	addr := ct.Must(s.Addr())(t)
-	b := &Bucket{Name: strings.ToLower(rand.Text()[:12]), t: t, s3: clientOf(addr)}
+	b := &Bucket{Name: strings.ToLower(rand.Text()[:12]), t: t, s3: clientOf(addr), filer: s.filer}
 	ct.Must(b.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &b.Name}))(t)
 	lines := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	server := &httputil.ReverseProxy{
@@ -129,6 +131,21 @@ func (b *Bucket) Put(key string, data []byte) {
 	if _, err := b.s3.PutObject(b.t.Context(), &s3.PutObjectInput{Bucket: &b.Name, Key: &key, Body: bytes.NewReader(data)}); err != nil {
 		b.t.Error(err)
 	}
+}
+
+// Edit writes data, which must be no shorter and begin with the same byte, over an object in a later second. It goes
+// through the server's file system if there is one, and so leaves the ETag as it was.
+func (b *Bucket) Edit(key string, data []byte) {
+	was := ct.Must(b.s3.HeadObject(b.t.Context(), &s3.HeadObjectInput{Bucket: &b.Name, Key: &key}))(b.t)
+	if time.Sleep(time.Until(was.LastModified.Add(time.Second))); b.filer == "" {
+		b.Put(key, data)
+		return
+	}
+	at := "http://" + b.filer + "/buckets/" + b.Name + "/" + key + "?offset=1" // at 0 it would make a new file
+	request := ct.Must(http.NewRequestWithContext(b.t.Context(), http.MethodPut, at, bytes.NewReader(data[1:])))(b.t)
+	request.Close = true
+	answer := ct.Must(new(http.Transport).RoundTrip(request))(b.t)
+	ct.Check(b.t, errors.Join(answer.Body.Close(), ct.Want("the filer's answer", answer.StatusCode, http.StatusCreated)))
 }
 
 // Delete removes an object.

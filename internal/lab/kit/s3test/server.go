@@ -30,6 +30,8 @@ const (
 
 // A Server is one kind of S3 server. All tests of a package share its process, which [StopAll] ends.
 type Server struct {
+	filer string // the HOST:PORT of its file system, if it has one
+
 	Name, Program string
 	command       func(dir string, ports []int) (args, env []string, _ error)
 
@@ -116,6 +118,9 @@ func (s *Server) start() error {
 	}()
 	if err := <-started; err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
+	}
+	if s.Program == "weed" {
+		s.filer = fmt.Sprint("127.0.0.1:", ports[6])
 	}
 	s.addr, s.stop = fmt.Sprint("127.0.0.1:", ports[0]), func() {
 		_ = cmd.Process.Kill()
