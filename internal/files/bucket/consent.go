@@ -125,16 +125,24 @@ func (d *deposit) refuseConflicts(ctx context.Context, wrong []int) error {
 			"give up each with --replace PATH, or receive under another prefix; if another home received the earlier version, first run `baton check` of that version here"))
 	case len(refusal.Entries) > 0:
 		return refusal.With(fault.WithHint(problems.Err("these are in the way, and nothing was changed"), "receive under another prefix, move these away, or replace them with --overwrite"))
+	case !complete && !d.Consent.AddBeside && !d.Consent.ReplacesAny():
+		if err := d.refuseForeign(); err != nil {
+			return err
+		}
 	}
 	if cut := d.cutWith(dest.Refuse); len(cut) > 0 {
 		return fault.WithHint(dest.CutInTheWay(d.top.String(), len(cut), d.top.address(cut[0].key)), updateHint)
-	} else if complete || d.Consent.AddBeside || d.Consent.ReplacesAny() {
-		return nil
 	}
+	return nil
+}
+
+// refuseForeign keeps a package from being merged into a prefix that may be something else by the same name.
+func (d *deposit) refuseForeign() error {
 	extra := extraAt(d.top, d.Listing, d.found)
-	if refusal.Extra = len(extra); len(extra) == 0 {
+	if len(extra) == 0 {
 		return nil
 	}
+	refusal := dest.InTheWay{Extra: len(extra)}
 	err := fault.Local.Errorf("%s is in the way: it holds objects that are not in the package, such as %s", printable.Text(d.top.String()), printable.Text(extra[0]))
 	if len(d.others) > 0 {
 		return refusal.With(fault.WithHint(err, updateHint))
