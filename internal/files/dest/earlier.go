@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/filesum"
@@ -62,7 +61,7 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 		}
 	}
 	var mu sync.Mutex
-	proved := map[int]*state{}
+	proved, keepsTimes := map[int]*state{}, sync.OnceValue(d.keepsTimes)
 	return proved, eachOf(ctx, conflicts, func(i int) error {
 		var sent []state
 		for _, a := range slices.Concat(d.ancestors, d.successors) {
@@ -71,6 +70,9 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 			}
 		}
 		now, like, err := d.recognize(ctx, d.nameOf(d.listing, i), how, sent)
+		if like == SameSize && !keepsTimes() {
+			like = SameMarks
+		}
 		if verdict := d.rules().Judge(Case{Like: like}); now != nil && verdict != Refuse {
 			mu.Lock()
 			defer mu.Unlock()
@@ -78,6 +80,21 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 		}
 		return err
 	})
+}
+
+// keepsTimes reports whether some file still has the time that an earlier version gave it. A plain copy of a folder
+// has none, and there another time is no sign of an edit.
+func (d *Dest) keepsTimes() bool {
+	for _, a := range slices.Concat(d.ancestors, d.successors) {
+		for i, at := range a.entryAt {
+			if at >= 0 && a.Listing.Entries[at].Kind == listing.File {
+				if now, err := d.area.stateAt(d.nameOf(d.listing, i), d.clock); err == nil && now.hasTimeOf(a.state(at)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // rules never need the old files, since all new ones are staged before the first move.
@@ -99,7 +116,7 @@ func (d *Dest) recognize(ctx context.Context, name string, how scrutiny, sent []
 	sized := slices.DeleteFunc(slices.Clone(sent), func(s state) bool { return err != nil || s.Summed || !s.resembles(now) })
 	if len(sized) == 0 {
 		return nil, Unlike, nil
-	} else if slices.ContainsFunc(sized, func(s state) bool { return sameTime(time.Unix(0, now.ModTime), time.Unix(0, s.ModTime)) }) {
+	} else if slices.ContainsFunc(sized, now.hasTimeOf) {
 		return &now, SameMarks, nil
 	}
 	return &now, SameSize, nil

@@ -10,7 +10,7 @@ type Likeness uint8
 const (
 	Unlike    Likeness = iota
 	SameSize           // nothing else agrees, or nothing else was compared
-	SameMarks          // so does its time or its ETag, and no checksum was compared
+	SameMarks          // no checksum was compared, and its time or its ETag shows no edit
 	SameBytes
 )
 
