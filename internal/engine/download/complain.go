@@ -9,7 +9,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
-	"baton/internal/core/wire"
 	"baton/internal/engine/tuning"
 )
 
@@ -38,16 +37,15 @@ func (s *streak) postpone(by time.Duration) { s.since, s.last = s.since.Add(by),
 
 // evidence is what speaks against a holder.
 type evidence struct {
-	refusals streak // it has put requests off
-	lacks    streak // it has said that it has no good copy of a lot
-	lacked   int    // the latest such lot
+	denials  streak // it has put requests off, or said that it has no good copy of a lot
+	denied   int    // the latest such lot
 	failures streak // it could not be dialled, did not answer, or hung up
 	waits    streak // it owed bytes at a scan
 	reported bool
 }
 
 // served clears a holder that has given a whole piece. Some bytes of one don't excuse refusing the rest.
-func (e *evidence) served() { e.refusals, e.lacks = streak{}, streak{} }
+func (e *evidence) served() { e.denials = streak{} }
 
 // A keepersList is the lots for which the keepers last listed each holder.
 type keepersList struct {
@@ -55,26 +53,18 @@ type keepersList struct {
 	askedAt time.Time
 }
 
-// noteDenial counts a refusal of a lot.
-func (m *Machine) noteDenial(r *relay, lot int, refusal *wire.Refusal) {
-	if refusal.Code == wire.Unknown || refusal.Code == wire.Conflict {
-		m.noteLack(r, lot)
-	} else if r.refusals.add(m.now); r.refusals.isLong(m.patience()) {
-		m.complain(r)
-	}
-}
-
-// noteLack counts a holder's word that it has no good copy of a lot. An honest holder tells the keepers the same, so
-// that speaks against it only if they list it for the lot after they have had time to learn better.
-func (m *Machine) noteLack(r *relay, lot int) {
+// noteDenial counts a holder's refusal of a lot. An honest holder tells the keepers of a lot that it has lost, and may
+// be copying it again. So no answer speaks against it unless they list it for the lot after they have had time to
+// learn better.
+func (m *Machine) noteDenial(r *relay, lot int) {
 	list := &m.keepersList
 	if !list.askedAt.IsZero() && !list.lots[r.peer.ID].Has(lot) {
 		return
 	}
-	r.lacked = lot
-	r.lacks.add(m.now)
-	switch learned := r.lacks.since.Add(m.patience()); {
-	case !r.lacks.isLong(m.patience()):
+	r.denied = lot
+	r.denials.add(m.now)
+	switch learned := r.denials.since.Add(m.patience()); {
+	case !r.denials.isLong(m.patience()):
 	case !list.askedAt.Before(learned):
 		m.complain(r)
 	case m.search.beganAt.Before(learned):
@@ -89,8 +79,8 @@ func (m *Machine) noteListed(holders []Holder) {
 		list.lots[h.Peer.ID] = h.Lots
 	}
 	for _, r := range m.met {
-		if !list.lots[r.peer.ID].Has(r.lacked) {
-			r.lacks = streak{}
+		if !list.lots[r.peer.ID].Has(r.denied) {
+			r.denials = streak{}
 		}
 	}
 	m.keepersList = list

@@ -134,3 +134,13 @@ func TestALateRefusalCountsLikeAPromptOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderThatCopiesLostLotsAgainIsNotReported(t *testing.T) {
+	r := small(t, 3)
+	for _, m := range r.relays {
+		m.lost, m.refills = delivery.Lots(1, 2, 3), true
+	}
+	if r.fetch(20*time.Minute).err == nil || len(r.complaints) > 0 {
+		t.Errorf("it reports %v", r.complaints)
+	}
+}

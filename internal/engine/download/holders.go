@@ -155,7 +155,7 @@ func (m *Machine) down(r *relay, err error) {
 // refused records a holder's refusal. It tells a holder that admits to having no good copy from a holder that only
 // puts the request off.
 func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.Refusal) {
-	m.noteDenial(r, l.name.Index, refusal)
+	m.noteDenial(r, l.name.Index)
 	switch h := l.holding(r); {
 	case h != nil && refusal.Code == wire.Unknown:
 		h.gone, h.barred = true, delivery.FirstRows(delivery.MaxRows)

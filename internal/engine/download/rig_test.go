@@ -300,6 +300,7 @@ type relay struct {
 	mute        bool                    // not even that
 	damaged     bool                    // it gives hashes, and admits that each piece is bad
 	lost        delivery.LotSet         // since the handoff
+	refills     bool                    // it is copying those again
 	delay       time.Duration           // of each request for a piece, in its queue
 	giveUp      func() *wire.Refusal    // its answer after that delay, if it then sends no bytes
 	allAtOnce   bool                    // it answers its whole queue when the first request is due
@@ -368,6 +369,8 @@ func (m *relay) answer(now time.Time, conn machine.Conn, got frame.Frame, out *m
 		switch {
 		case m.refusal != "":
 			reply(frame.Lack{Range: f.Range, Refusal: m.refusal.Refuse("not now")})
+		case m.lost.Has(f.Range.Lot.Index) && m.refills:
+			reply(frame.Lack{Range: f.Range, Refusal: wire.Unavailable.Refuse("not yet")})
 		case m.lost.Has(f.Range.Lot.Index) && m.giveUp == nil:
 			reply(frame.Lack{Range: f.Range, Refusal: wire.Unknown.Refuse("lost")})
 		case m.hangsUp:
