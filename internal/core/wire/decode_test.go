@@ -65,7 +65,7 @@ func both[Request, Reply any](call wire.Call[Request, Reply]) []message {
 
 var calls = [][]message{
 	both(wire.Announce), both(wire.Publish), both(wire.Lookup), both(wire.Remind), both(wire.Complain), both(wire.Grant), both(wire.Widenings), both(wire.Status), both(wire.Drain),
-	both(wire.Custody), both(wire.PassCustody), both(wire.OrderRepair), both(wire.OrderSpread), both(wire.AskForRoom), both(wire.Give), both(wire.CheckIn), both(wire.Attach), both(wire.Punch), both(wire.Clock), both(wire.AttendanceWithin), both(wire.DrainedRelays), both(wire.RecordLink), both(wire.Watch), both(wire.News), both(wire.DialBack), both(wire.Twin), both(wire.Source),
+	both(wire.Custody), both(wire.PassCustody), both(wire.OrderRepair), both(wire.OrderSpread), both(wire.AskForRoom), both(wire.Reread), both(wire.Give), both(wire.CheckIn), both(wire.Attach), both(wire.Punch), both(wire.Clock), both(wire.AttendanceWithin), both(wire.DrainedRelays), both(wire.RecordLink), both(wire.Watch), both(wire.News), both(wire.DialBack), both(wire.Twin), both(wire.Source),
 	both(wire.RecordAdmit), both(wire.RecordVote), both(wire.RecordGather), both(wire.RecordWrite), both(wire.RecordView), both(wire.RecordViews), both(wire.RecordRead),
 	both(wire.RecordAttachment), both(wire.RecordList), both(wire.RecordReleases), both(wire.RecordReaders), both(wire.RecordJoin), both(wire.RecordInviteState), both(wire.RecordDraw),
 	both(wire.Gateways), both(wire.RecordPayer), both(wire.RecordOutlook),

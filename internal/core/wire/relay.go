@@ -17,6 +17,9 @@ import (
 var (
 	// Custody is a probe and an audit.
 	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
+	// Reread asks a holder to check all its lots of a delivery now, ahead of its scrub. The request has no spots. The
+	// caller repeats it until nothing is left.
+	Reread = Call[CustodyRequest, RereadReply]{"/v2/reread", 4 << 10, 1 << 10}
 	// PassCustody asks a relay to make a [Custody] call on behalf of a caller that can't reach the holder.
 	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
 	// OrderRepair is called by a keeper or a draining relay. It asks the relay to become a holder of lots that lack copies.
@@ -51,6 +54,12 @@ type CustodyRequest struct {
 	Nonce    custody.Nonce
 	Spots    codec.List[custody.Spot] `cbor:",omitempty"`
 }
+
+// RereadStands is the least time for which a holder says that nothing is left. A caller asks more often than that.
+const RereadStands = 10 * time.Second
+
+// A RereadReply says how many bytes a holder has yet to check. It withdraws the lots that it finds damaged.
+type RereadReply struct{ Left int64 }
 
 // A PassRequest is an audit of one spot, and the relay on the roster that it is for.
 type PassRequest struct {

@@ -222,3 +222,22 @@ func TestHealingBesideAnUploadLinkAndRelaysWithNoOpenPort(t *testing.T) {
 		awaitVerdict(c, id, baton.Safe)
 	})
 }
+
+// Each holder has four times what a census makes it read, and nobody has downloaded anything.
+func TestHealFindsDamageThatNoAuditHasMet(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		id := c.Send("film", 33e6, "--to bob")
+		time.Sleep(time.Minute)
+		for lot := 1; lot <= 30; lot++ {
+			for _, path := range copiesOf(c, id, lot) {
+				file := ct.Must(os.OpenFile(path, os.O_RDWR, 0))(c)
+				ct.Must(file.WriteAt([]byte(rand.Text()), ct.Must(file.Stat())(c).Size()/2))(c)
+				ct.Check(c, file.Close())
+			}
+		}
+		if healed := heal(c, "alice", id, "./film"); healed.Lots < 30-6 {
+			c.Fatalf("30 lots are damaged in every copy, and it says %+v", healed)
+		}
+		c.Receives("bob", id, "film")
+	})
+}

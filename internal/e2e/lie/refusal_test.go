@@ -3,6 +3,8 @@ package lie
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -82,4 +84,24 @@ func TestAKeeperThatHasJustRestartedTakesAReportOnItsOwnLots(t *testing.T) {
 	p.awaitVerdict("safe", 0)
 	s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())
 	p.awaitVerdict("short", 1)
+}
+
+// The only holder passes every audit, so no census misses a lot, and no relay can copy one.
+func TestHealReplacesAHolderThatServesNobody(t *testing.T) {
+	for _, healer := range []string{"alice", "carol"} {
+		t.Run(healer, func(t *testing.T) {
+			s := newScene(t, cluster.Options{Relays: 1})
+			p := s.send("before the lie", "--copies", "1")
+			files := t.TempDir()
+			ct.Check(t, s.User("carol").Start(t.Context(), "receive", p.id, "--out", files).Wait().Err())
+			s.corrupt("nibble", s.Relays()[0])
+			ct.Must(s.AddRelays(t.Context(), 2))(t)
+			receive := s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())
+			p.awaitVerdict("short", 1)
+			path := filepath.Join(files, ct.Must(os.ReadDir(files))(t)[0].Name())
+			ct.Check(t, s.User(healer).Start(t.Context(), "heal", p.id, path).Wait().Err())
+			ct.Check(t, p.held(s.honestRelays(), 1))
+			ct.Check(t, receive.Wait().Err())
+		})
+	}
 }

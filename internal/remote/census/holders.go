@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
@@ -39,6 +40,12 @@ func (r Report) Placer(config placement.Config, terms placement.Terms, rng *rand
 	}
 	return placer
 }
+
+// IsReported reports whether the keepers have a recipient's word that a holder refuses downloads.
+func (c *Census) IsReported(id identity.ID) bool { return c.named[id].Refusing }
+
+// PlacedOn returns the lots of the sender's placement that a relay has shown, even if it has none of them whole.
+func (c *Census) PlacedOn(id identity.ID) delivery.LotSet { return c.answers[id].Placement.Lots }
 
 // Begun returns the relays that say they have set a lot's space aside: they have a damaged copy, or are filling it
 // for the sender. With forAnyone, any fill counts, though it may be a keeper's rebuild.

@@ -55,3 +55,13 @@ func (a Auditor) Piece(ctx context.Context, peer network.Peer, lot, row int, has
 	}
 	return sealed, err
 }
+
+// Serves reports whether peer gives a whole random piece of a lot, as it would in a download.
+func (a Auditor) Serves(ctx context.Context, peer network.Peer, lot int) bool {
+	head, err := a.Head(ctx, peer, lot)
+	if err == nil {
+		row := Unguessable().IntN(len(head.Pieces))
+		_, err = a.Piece(ctx, peer, lot, row, head.Pieces[row])
+	}
+	return err == nil
+}

@@ -1,5 +1,5 @@
 // Package heal makes a delivery's missing lots again from its files, and gives them to relays. A lot is missing if no
-// relay shows it. Sealing is repeatable, so the lots are the very ones that the sender signed for, and nothing on
+// relay shows it, or only relays that serve no download. Sealing is repeatable, so the lots are the very ones that the sender signed for, and nothing on
 // record changes.
 //
 // [Run] works in rounds, each of which begins with a census (stock.go). describe.go finds out what the package holds,
@@ -48,6 +48,7 @@ type Options struct {
 	Listing []byte
 	Files   endpoint.Reader
 	// UntilArrived ends the work once every recipient has signed, even if the relays are to keep the data longer.
+	// It is for a rerun of a send, which does not have the holders read all their lots.
 	UntilArrived bool
 }
 
@@ -63,6 +64,7 @@ type healing struct {
 	Options
 	makers  []*maker // the delivery's own, and then its lender's if it borrows; nil until the first census
 	placing *placing
+	reread  bool  // the holders have checked all their lots
 	shown   int64 // the uploaded bytes when the total was last shown, or -1
 }
 
@@ -76,7 +78,7 @@ func Run(ctx context.Context, opts Options) (result Result, err error) {
 	defer cancel()
 	pauses := wait.Backoff{First: tuning.SearchPause, Longest: tuning.Stall / 2}
 	for {
-		before := h.placing.uploaded()
+		before, reread := h.placing.uploaded(), h.reread
 		done, err := h.round(ctx, &result)
 		result.Lots = h.placing.uploaded()
 		switch {
@@ -87,7 +89,7 @@ func Run(ctx context.Context, opts Options) (result Result, err error) {
 		case err != nil:
 			h.Progress.WaitOut(err)
 		}
-		if result.Lots > before {
+		if result.Lots > before || h.reread != reread {
 			pauses.Reset()
 		} else if err := wait.Sleep(ctx, pauses.Next()); err != nil {
 			return result, err
@@ -123,6 +125,11 @@ func (h *healing) round(ctx context.Context, result *Result) (done bool, err err
 		return false, err
 	}
 	tasks, bytes := h.plan(stocks)
+	if len(tasks) == 0 && !h.reread && !h.UntilArrived {
+		h.reread = true
+		opts.Progress.Phase("the holders check all that they have", 0)
+		return false, reread(ctx, stocks, h.Progress)
+	}
 	if len(tasks) == 0 {
 		h.placing.copying.Wait()
 		result.Verdict, err = verdictOf(stocks), checkBorrowed(stocks)

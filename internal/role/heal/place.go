@@ -50,6 +50,7 @@ type placing struct {
 	lots    map[frame.Lot]*trail
 	named   map[placed]delivery.LotSet // the lots of the latest placement for each relay
 	failed  map[identity.ID]time.Time  // when a relay last failed to take a lot
+	won     map[claim]int              // the lots that each has got by its own word
 	copies  int                        // that are under way
 	slowest time.Duration              // of the lots that have arrived
 	bytes   int64                      // that relays have taken, counting each row of a lot once
@@ -59,6 +60,13 @@ type placing struct {
 type placed struct {
 	delivery delivery.ID
 	relay    identity.ID
+}
+
+// A claim is a volunteer's word that it has begun lots of a stripe.
+type claim struct {
+	delivery  delivery.ID
+	stripe    int
+	volunteer string
 }
 
 // A trail is the history of one missing lot.
@@ -72,7 +80,7 @@ type trail struct {
 func newPlacing(opts recipient.Options) *placing {
 	return &placing{
 		Options: opts, copySlots: make(chan struct{}, copiesAtOnce),
-		lots: map[frame.Lot]*trail{}, named: map[placed]delivery.LotSet{}, failed: map[identity.ID]time.Time{},
+		lots: map[frame.Lot]*trail{}, named: map[placed]delivery.LotSet{}, failed: map[identity.ID]time.Time{}, won: map[claim]int{},
 	}
 }
 
@@ -198,26 +206,19 @@ func (u *uploads) placer(s *stock) *placement.Placer {
 		}
 		config.Doubt = func(id identity.ID) (excluded, avoided bool) {
 			_, silent := s.report.Evidence.Unsure[id] // one whose lots are all ruined refuses an audit, and takes new lots
-			return false, silent || time.Since(u.failed[id]) < roundTime
+			return false, silent || s.IsReported(id) || time.Since(u.failed[id]) < roundTime
 		}
 		u.placers[s] = s.report.Placer(config, s.Terms, holder.Unguessable())
 	}
 	return u.placers[s]
 }
 
-// pick prefers a relay that has begun the lot, which has its room and perhaps some rows. When every volunteer has
-// had its chance, all get another in the next round.
+// pick chooses a relay for a lot. When every volunteer has had its chance, all get another in the next round.
 func (u *uploads) pick(s *stock, index int) (relay roster.Relay, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	t, placer := u.trailOf(s, index), u.placer(s)
-	begun := slices.DeleteFunc(s.begun(index), func(r roster.Relay) bool {
-		return slices.Contains(t.tried, r.Volunteer) || !r.Counts() || !s.Terms.Holders.Allows(&r)
-	})
-	if len(begun) > 0 {
-		relay = begun[0]
-		placer.Note(index, relay)
-	} else if relay, err = placer.Pick(index, t.tried...); err != nil {
+	t := u.trailOf(s, index)
+	if relay, err = u.choose(s, index, s.begun(index), t.tried); err != nil {
 		t.tried = nil
 		return relay, err
 	}
@@ -226,6 +227,37 @@ func (u *uploads) pick(s *stock, index int) (relay roster.Relay, err error) {
 		u.relaySlots[relay.ID] = make(chan struct{}, lotsToARelay)
 	}
 	return relay, nil
+}
+
+// choose prefers a relay that has begun the lot, which has its room and perhaps some rows. Unless the sender has placed
+// the lot there, that is only the relay's word. It chooses among the relays that the placer admits, and wins no more
+// lots of a stripe than the parity while any other relay can take them. choose needs the lock.
+func (u *uploads) choose(s *stock, index int, begun []roster.Relay, tried []string) (roster.Relay, error) {
+	g, placer := s.Terms.Geometry, u.placer(s)
+	var beyond []roster.Relay
+	for _, r := range begun {
+		by := claim{s.Terms.Delivery, g.Stripe(index), r.Volunteer}
+		switch {
+		case slices.Contains(tried, r.Volunteer):
+			continue
+		case s.senders && s.PlacedOn(r.ID).Has(index):
+		case !placer.Admits(index, &r):
+			continue
+		case u.won[by] >= g.Parity:
+			beyond = append(beyond, r)
+			continue
+		default:
+			u.won[by]++
+		}
+		placer.Note(index, r)
+		return r, nil
+	}
+	relay, err := placer.Pick(index, tried...)
+	if err != nil && len(beyond) > 0 {
+		placer.Note(index, beyond[0])
+		return beyond[0], nil
+	}
+	return relay, err
 }
 
 // checkRoom returns why none of a task's lots would find a holder, so that its stripe is not read in vain.

@@ -3,6 +3,7 @@ package heal
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"baton/internal/core/custody"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/engine/tuning"
 	"baton/internal/remote/census"
 	"baton/internal/remote/holder"
 	"baton/internal/role/recipient"
@@ -22,7 +24,7 @@ type stock struct {
 	*census.Census
 	report  census.Report
 	roots   []digest.Hash   // of the lots; only a lender's stock has them
-	held    delivery.LotSet // the lots that some relay has shown
+	held    delivery.LotSet // the lots that are [custody.Served]
 	heads   sync.Map        // by lot, its checked [custody.Head]
 	senders bool            // the user has the sender's key
 }
@@ -42,13 +44,33 @@ func takeStock(ctx context.Context, access *recipient.Access) ([]*stock, error) 
 		asking.Go(func() {
 			s.Take(ctx)
 			s.report, s.senders = s.Report(), access.IsSender()
-			for _, h := range s.report.Evidence.Shown {
-				s.held = s.held.Union(h.Lots)
-			}
+			s.held = s.served(ctx)
 		})
 	}
 	asking.Wait()
 	return stocks, context.Cause(ctx)
+}
+
+// served returns the lots that need no healing. It tries each reported holder at most once.
+func (s *stock) served(ctx context.Context) delivery.LotSet {
+	sources := make([][]custody.Source, s.Terms.Geometry.Lots())
+	for _, h := range s.report.Evidence.Shown {
+		source := custody.Source{Reported: s.IsReported(h.Relay.ID), Serves: sync.OnceValue(func() bool {
+			ctx, cancel := context.WithTimeout(ctx, tuning.Stall)
+			defer cancel()
+			return s.caller().Serves(ctx, h.Relay.Peer(), h.Lots.At(holder.Unguessable().IntN(h.Lots.Len())))
+		})}
+		for lot := range h.Lots.All() {
+			sources[lot] = append(sources[lot], source)
+		}
+	}
+	var lots []int
+	for lot := range sources {
+		if custody.Served(sources[lot]) {
+			lots = append(lots, lot)
+		}
+	}
+	return delivery.Lots(lots...)
 }
 
 func verdictOf(stocks []*stock) placement.Verdict {
@@ -79,7 +101,7 @@ func checkBorrowed(stocks []*stock) error {
 
 func (s *stock) caller() holder.Auditor { return holder.Auditor(s.Finder) }
 
-// missing returns the lots of a stripe that matter, and that no relay has shown.
+// missing returns the lots of a stripe that matter, and that no relay serves.
 func (s *stock) missing(stripe int) (lots []int) {
 	for column := range s.Terms.Geometry.Width() {
 		if lot := s.Terms.Geometry.Lot(stripe, column); !s.held.Has(lot) && (s.Only.Len() == 0 || s.Only.Has(lot)) {
@@ -93,7 +115,9 @@ func (s *stock) missing(stripe int) (lots []int) {
 // itself, but nobody can rebuild in a lost stripe.
 func (s *stock) begun(lot int) []roster.Relay {
 	g := s.Terms.Geometry
-	return s.Begun(lot, len(s.missing(g.Stripe(lot))) > g.Parity)
+	return slices.DeleteFunc(s.Begun(lot, len(s.missing(g.Stripe(lot))) > g.Parity), func(r roster.Relay) bool {
+		return s.IsReported(r.ID) || !r.Counts() || !s.Terms.Holders.Allows(&r)
+	})
 }
 
 // unlessSilent returns err, which rests on the lack of some lots. While a relay that may have them is silent, it returns

@@ -2,7 +2,10 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -11,8 +14,12 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
 	"baton/internal/engine/machine"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
 	"baton/internal/system/wait"
 )
+
+var errNoSource = errors.New("it does not show the lot")
 
 // serveGift sets a lot aside for a recipient or a deputy to put. Only the sender chooses holders freely, so the relay
 // takes no more than repair could have given it.
@@ -75,14 +82,29 @@ func (r *relay) checkDonor(ctx context.Context, a *statement.Admitted, from iden
 	return nil
 }
 
-// hasSource reports whether one of the holders that the keepers name passes an audit of the lot.
+// hasSource reports whether the lot is [custody.Served] by the holders that the keepers name.
 func (r *relay) hasSource(ctx context.Context, a *statement.Admitted, lot int) bool {
-	named := r.findStripe(ctx, a, a.Geometry.Stripe(lot)).Of(lot)
-	audit := func(peer network.Peer) (bool, error) { return r.ask(ctx, a, peer, askTimeout, lot).Lots.Has(lot), nil }
-	for has, err := range wait.Each(named[:min(len(named), wire.MaxPeers)], audit) {
-		if has && err == nil {
-			return true
+	found := r.findStripe(ctx, a, a.Geometry.Stripe(lot))
+	named, auditor := found.Of(lot), holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}
+	audit := func(peer network.Peer) (custody.Source, error) {
+		if !r.ask(ctx, a, peer, askTimeout, lot).Lots.Has(lot) {
+			return custody.Source{}, errNoSource
+		}
+		reported := slices.ContainsFunc(found.All(), func(h lookup.Holder) bool { return h.ID == peer.ID && h.Refusing })
+		return custody.Source{Reported: reported, Serves: func() bool {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			return auditor.Serves(ctx, peer, lot)
+		}}, nil
+	}
+	var sources []custody.Source
+	for source, err := range wait.Each(named[:min(len(named), wire.MaxPeers)], audit) {
+		if err != nil {
+			continue
+		}
+		if sources = append(sources, source); !source.Reported {
+			break
 		}
 	}
-	return false
+	return custody.Served(sources)
 }
