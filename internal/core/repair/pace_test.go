@@ -84,7 +84,7 @@ func TestATinyDeliveryIsOnlyAudited(t *testing.T) {
 	w.run(time.Hour)
 	w.probes = 0
 	w.run(10 * w.policy.Audit)
-	if pairs := roster.FirstKeepers*len(w.relays) + samples*(roster.KeeperCount-roster.FirstKeepers); w.probes > 12*pairs {
+	if pairs := roster.FirstKeepers*len(w.relays) + samplesAmong(len(w.relays))*(roster.KeeperCount-roster.FirstKeepers); w.probes > 12*pairs {
 		t.Errorf("%d probes for ten audits of each of %d pairs", w.probes, pairs)
 	}
 }

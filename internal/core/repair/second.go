@@ -6,12 +6,18 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 )
 
 // silent returns the contacts that are down although the roster lists them, if they are at least an eighth of all
-// contacts. It is then probably the keeper that is cut off.
+// contacts. It is then probably the keeper that is cut off. A standby comes first for no lot, so its mistakes cost less,
+// and it is the one that must see through keepers that lie. It needs a quarter.
 func (d *Duty) silent() []*contact {
-	least := max(leastSuspicious, len(d.contacts)/8)
+	part := 8
+	if d.self >= roster.FirstKeepers {
+		part = 4
+	}
+	least := max(leastSuspicious, len(d.contacts)/part)
 	if len(d.down) < least {
 		return nil
 	}

@@ -10,8 +10,12 @@ import (
 // same copies from the holders' own announcements and its own roster, and has its turn for every gap. But it probes
 // only a sample of the holders that seem well, until it has a reason to step in.
 
-// samples is how many holders a standby probes in each [Policy.Audit], or in each [Policy.Probe] while it is blind.
-const samples = 2
+// samplesAmong returns how many of so many holders a standby probes in each [Policy.Audit], or in each [Policy.Probe]
+// while it is blind. That decides how long keepers that lie can hide bad holders from it.
+func samplesAmong(holders int) int {
+	const least, most, part = 2, 8, 8
+	return min(max(holders/part, least), most)
+}
 
 // standsBy reports whether this keeper only samples the holders.
 func (d *Duty) standsBy() bool { return d.self >= roster.FirstKeepers && d.worksUntil.IsZero() }
@@ -39,7 +43,7 @@ func (d *Duty) samplePeriod(c *contact, period time.Duration) time.Duration {
 		}
 		round = d.cfg.Policy.Probe
 	}
-	return max(period, round*time.Duration(len(d.contacts))/samples)
+	return max(period, round*time.Duration(len(d.contacts))/time.Duration(samplesAmong(len(d.contacts))))
 }
 
 // stepIn makes a standby probe every holder for one [Policy.Distrust], or for one round if that is longer.

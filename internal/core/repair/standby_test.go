@@ -37,7 +37,7 @@ func TestStandbysOnlySampleAndOrderNothingWhileOthersWork(t *testing.T) {
 			sampled++
 		}
 	}
-	if mean := len(standbys) * samples * 6; sampled < mean/4 || sampled > mean*3/2 {
+	if mean := len(standbys) * samplesAmong(len(w.relays)) * 6; sampled < mean/4 || sampled > mean*3/2 {
 		t.Errorf("they audited %d holders in an hour", sampled)
 	}
 	w.kill(w.everyFifth()[:2]...)
@@ -61,10 +61,10 @@ func TestTheLastStandbyRepairsWhatSevenKeepersNeglect(t *testing.T) {
 		within time.Duration
 	}{
 		"holders leave":                  {func(w *world, r *relay) { r.dead = true; w.list() }, time.Hour},
-		"they leave, on a frozen roster": {func(w *world, r *relay) { r.dead, w.frozen = true, true }, 3 * time.Hour},
-		"they lose their lots":           {func(_ *world, r *relay) { lose(r); r.refuses = true }, 4 * time.Hour},
-		"they lie":                       {func(_ *world, r *relay) { lose(r); r.cheats = true }, 4 * time.Hour},
-		"they stay listed, and silent":   {func(_ *world, r *relay) { r.dead = true }, 4 * time.Hour},
+		"they leave, on a frozen roster": {func(w *world, r *relay) { r.dead, w.frozen = true, true }, 80 * time.Minute},
+		"they lose their lots":           {func(_ *world, r *relay) { lose(r); r.refuses = true }, 80 * time.Minute},
+		"they lie":                       {func(_ *world, r *relay) { lose(r); r.cheats = true }, 80 * time.Minute},
+		"they stay listed, and silent":   {func(_ *world, r *relay) { r.dead = true }, 80 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var took []time.Duration

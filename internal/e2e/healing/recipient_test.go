@@ -138,3 +138,48 @@ func TestARecipientHealsAVersionThatCarriesOnlyChanges(t *testing.T) {
 		console.Equal(c, "whether carol has the new version", c.Read("carol/film") == c.Read("film"), true)
 	})
 }
+
+func TestADeputyHealsThoughNamedAndAlsoALenderThatHasEnded(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		c.Do("alice deputy add dora")
+		c.Write("one/film/a", 3e6)
+		c.Write("one/film/b", 1000)
+		copyAnew(c, "one/film/a", "two/film/a")
+		c.Write("two/film/b", 1000)
+		first := console.Last[cluster.Transfer](c, "alice send ./one/film --to bob,dora --keep 0").Delivery
+		loseHalf(c, first)
+		heal(c, "dora", first, "./one/film")
+		awaitVerdict(c, first, baton.Safe)
+
+		second := console.Last[cluster.Transfer](c, "alice send ./two/film --to carol --replaces", first).Delivery
+		c.Do("bob receive --out ./bob", first)
+		c.Do("dora receive --out ./dora", first)
+		c.Await("only the later version keeps it", time.Hour, func() bool {
+			time.Sleep(15 * time.Second)
+			return console.Last[struct {
+				Kept bool `json:"kept_for_later_version"`
+			}](c, "alice status", first).Kept
+		})
+		lose(c, first, upTo(16)[1:]...)
+		ct.Fails(c, c.Try("dora heal", second, "./two/film"), 1, "heal "+first[:12])
+		heal(c, "dora", first, "./one/film")
+		c.Do("carol receive --out ./carol", second)
+	})
+}
+
+func TestARecipientHealsChangesWhoseRecipeIsLost(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		c.Write("film/a", 1e6)
+		c.Write("film/b", 1e6)
+		first := console.Last[cluster.Transfer](c, "alice send ./film --to bob,carol").Delivery
+		c.Do("bob receive --out ./bob", first)
+		c.Do("carol receive --out ./carol", first)
+		c.Write("film/b", 1e6)
+		second := console.Last[cluster.Transfer](c, "alice send ./film --changes-only --replaces", first).Delivery
+		c.Do("bob receive --overwrite --out ./bob", second)
+		lose(c, second, upTo(c.Custody("alice", second).Lots)[1:]...)
+		heal(c, "bob", second, "./bob/film")
+		c.Do("carol receive --overwrite --out ./carol", second)
+		console.Equal(c, "whether carol has the change", c.Read("carol/film/b") == c.Read("film/b"), true)
+	})
+}

@@ -241,3 +241,16 @@ func TestHealFindsDamageThatNoAuditHasMet(t *testing.T) {
 		c.Receives("bob", id, "film")
 	})
 }
+
+func TestTheOnlyEntryOfANamedPackageHealsItUnderAnyName(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		c.Write("Reel/Reel/a.mov", 1e6)
+		c.Write("Reel/notes.txt", 1000)
+		id := console.Last[cluster.Transfer](c, "alice send ./Reel --name Final --to bob").Delivery
+		c.Says(c.Do("alice heal", id, "./Reel"), "nothing was uploaded")
+		ct.Check(c, os.Rename(c.Path("Reel"), c.Path("Renamed")))
+		loseHalf(c, id)
+		heal(c, "alice", id, "./Renamed")
+		c.Do("bob receive --out ./bob", id)
+	})
+}

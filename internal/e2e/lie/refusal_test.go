@@ -86,16 +86,15 @@ func TestAKeeperThatHasJustRestartedTakesAReportOnItsOwnLots(t *testing.T) {
 	p.awaitVerdict("short", 1)
 }
 
-// The only holder passes every audit, so no census misses a lot, and no relay can copy one.
+// The only holder of half of the lots passes every audit, so no census misses one, and no relay can copy or rebuild it.
 func TestHealReplacesAHolderThatServesNobody(t *testing.T) {
 	for _, healer := range []string{"alice", "carol"} {
 		t.Run(healer, func(t *testing.T) {
-			s := newScene(t, cluster.Options{Relays: 1})
+			s := newScene(t, cluster.Options{Relays: 2})
 			p := s.send("before the lie", "--copies", "1")
 			files := t.TempDir()
 			ct.Check(t, s.User("carol").Start(t.Context(), "receive", p.id, "--out", files).Wait().Err())
 			s.corrupt("nibble", s.Relays()[0])
-			ct.Must(s.AddRelays(t.Context(), 2))(t)
 			receive := s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())
 			p.awaitVerdict("short", 1)
 			path := filepath.Join(files, ct.Must(os.ReadDir(files))(t)[0].Name())

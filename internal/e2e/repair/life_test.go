@@ -213,3 +213,24 @@ func TestAnOldDiskDoesNotPassAfterACrash(t *testing.T) {
 		}
 	})
 }
+
+// One volunteer is left with the only copies. A second joins while it restarts.
+func TestARestartOfAllKeepersForgetsNoEndangeredLot(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOrphanIn(t, cluster.Options{Relays: 3, Records: 1}, 3e6)
+		last := o.Relays()[0]
+		o.kill(o.Relays()[1:]...)
+		time.Sleep(10 * time.Minute)
+		o.kill(last)
+		joined := ct.Must(o.AddRelays(t.Context(), 1))(t)[0]
+		ct.Check(t, last.Restart(t.Context()))
+		began := time.Now()
+		for len(joined.SignedLots()) == 0 && time.Since(began) < 10*time.Minute {
+			time.Sleep(time.Second)
+		}
+		if took := time.Since(began); took > 20*time.Second { // gathering the holders takes 45 s
+			t.Errorf("the first second copy took %s", took)
+		}
+	})
+}

@@ -34,7 +34,8 @@ func (m *Memo) Index() patch.Index { return m.read("index", statement.MaxRecipeB
 // KeepIndex stores the index, so that a later version need not upload the same pieces again.
 func (m *Memo) KeepIndex(index patch.Index) error { return m.keep("index", index) }
 
-// Recipe returns the recipe of a patch which the home has sent, without its keys, or nil.
+// Recipe returns the recipe of a patch which the home has sent, without its keys, or of one that it has received
+// and that has none. Otherwise it returns nil.
 func (m *Memo) Recipe() []byte { return m.read("recipe", statement.MaxRecipeBytes) }
 
 // KeepRecipe stores what [Memo.Recipe] returns.

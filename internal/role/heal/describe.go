@@ -19,7 +19,10 @@ import (
 	"baton/internal/role/recipient"
 )
 
-const useAnotherHome = "run this in the home that sent it, or have a recipient who has received it do so"
+const (
+	useSendersHome = "run this in the home that sent it"
+	useAnotherHome = useSendersHome + ", or have a recipient who has received it do so"
+)
 
 // describe finds out where the delivery's bytes lie in the user's files, and sets h.makers.
 func (h *healing) describe(ctx context.Context, access *recipient.Access, stocks []*stock) (err error) {
@@ -61,6 +64,9 @@ func (h *healing) describe(ctx context.Context, access *recipient.Access, stocks
 	layout, recipe, err := h.findRecipe(ctx, known, own, lender, stocks[0], kept)
 	if err != nil {
 		return err
+	}
+	if recipe == nil { // this home has received it, and so has all that a recipient's may have
+		own.advice = useSendersHome
 	}
 	own.contents, h.makers = mapped{recipe, known.Patch().RecipeBytes, layout.Map(false), version}, []*maker{own}
 	if lender != nil {
@@ -165,7 +171,11 @@ func (h *healing) findRecipe(ctx context.Context, known *record.Record, own, len
 	pieces := int((stated.RecipeBytes + int64(own.geometry.PieceBytes) - 1) / int64(own.geometry.PieceBytes))
 	carried, err := own.recover(ctx, s, first, first+pieces, func() { h.Progress.Advance(0) })
 	if errors.Is(err, errNotAtHand) {
-		err = s.unlessSilent(fault.WithHint(fmt.Errorf("the relays have lost the list of what delivery %s changes, and this home lacks it, so %w", known.ID.Short(), ErrOutOfReach), useAnotherHome))
+		advice := useAnotherHome
+		if stated.Borrows() { // no recipient keeps a recipe that has keys
+			advice = useSendersHome
+		}
+		err = s.unlessSilent(fault.WithHint(fmt.Errorf("the relays have lost the list of what delivery %s changes, and this home lacks it, so %w", known.ID.Short(), ErrOutOfReach), advice))
 	}
 	if err != nil {
 		return patch.Layout{}, nil, err

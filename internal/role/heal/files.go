@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,23 +28,54 @@ type files struct {
 
 // openFiles returns [ErrDiffers] unless every file of l that has bytes is at paths, with its size.
 func openFiles(ctx context.Context, l *listing.Listing, paths []string, advance func()) (*files, error) {
-	f := &files{listing: l, layout: l.Layout(), places: map[int32]string{}, reads: tree.NewNeighbours(tree.MaxFiles)}
-	var problems tree.Problems
-	if tops := l.Children()[0]; namesEntries(l, tops, paths) {
+	readings, failure := readingsOf(l, paths)
+	for _, places := range readings {
+		f, err := openAt(ctx, l, places, advance)
+		if !errors.Is(err, ErrDiffers) {
+			return f, err
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if inner := filepath.Join(paths[0], l.Name); len(readings) > 0 && exists(inner) {
+		failure = fault.WithHint(failure, "did you mean "+printable.Text(inner)+"?")
+	}
+	return nil, failure
+}
+
+// readingsOf returns the entries that paths may stand for, the likelier reading first. Several paths are the entries of the
+// package's top folder, as for `send --name`. One is the package, or the only entry of its folder.
+func readingsOf(l *listing.Listing, paths []string) ([]map[int32]string, error) {
+	switch tops := l.Children()[0]; {
+	case len(paths) > 1 && len(tops) == 0:
+		return nil, fault.Usage.Errorf("the delivery is one file, and %d paths are named", len(paths))
+	case len(paths) > 1:
+		var problems tree.Problems
+		places := map[int32]string{}
 		for _, top := range tops {
 			name := l.Entries[top].Name
 			if at := slices.IndexFunc(paths, func(path string) bool { return filepath.Base(path) == name }); at >= 0 {
-				f.places[top] = paths[at]
+				places[top] = paths[at]
 			} else {
 				problems.Add(name, "none of the paths has that name")
 			}
 		}
-	} else if f.places[0] = paths[0]; len(paths) > 1 {
-		return nil, fault.Usage.Errorf("the delivery is one file, and %d paths are named", len(paths))
+		if err := problems.Err("some are missing"); err != nil {
+			return nil, fmt.Errorf("%w; %s", ErrDiffers, err.Error())
+		}
+		return []map[int32]string{places}, nil
+	case len(tops) != 1:
+		return []map[int32]string{{0: paths[0]}}, nil
+	case exists(filepath.Join(paths[0], l.Entries[tops[0]].Name)) || filepath.Base(paths[0]) != l.Entries[tops[0]].Name:
+		return []map[int32]string{{0: paths[0]}, {tops[0]: paths[0]}}, nil
+	default:
+		return []map[int32]string{{tops[0]: paths[0]}}, nil
 	}
-	if err := problems.Err("some are missing"); err != nil {
-		return nil, fmt.Errorf("%w; %s", ErrDiffers, err.Error())
-	}
+}
+
+// openAt is [openFiles] for one reading of the paths.
+func openAt(ctx context.Context, l *listing.Listing, places map[int32]string, advance func()) (*files, error) {
+	f := &files{listing: l, layout: l.Layout(), places: places, reads: tree.NewNeighbours(tree.MaxFiles)}
+	var problems tree.Problems
 	err := tree.Each(ctx, len(l.Entries), func(i int) error {
 		defer advance()
 		size := l.Entries[i].Size
@@ -64,20 +96,8 @@ func openFiles(ctx context.Context, l *listing.Listing, paths []string, advance 
 	})
 	if differing := problems.Err("these differ"); err == nil && differing != nil {
 		err = fmt.Errorf("%w; %s", ErrDiffers, differing.Error())
-		if inner := filepath.Join(paths[0], l.Name); exists(inner) {
-			err = fault.WithHint(err, "did you mean "+printable.Text(inner)+"?")
-		}
 	}
 	return f, err
-}
-
-// namesEntries reports whether paths are the entries of the package's top folder, as for `send --name`.
-func namesEntries(l *listing.Listing, tops []int32, paths []string) bool {
-	if len(paths) > 1 || len(tops) != 1 {
-		return len(paths) > 1 && len(tops) > 0
-	}
-	name := l.Entries[tops[0]].Name
-	return filepath.Base(paths[0]) == name && !exists(filepath.Join(paths[0], name))
 }
 
 func exists(path string) bool {

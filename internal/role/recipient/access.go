@@ -22,6 +22,7 @@ type Access struct {
 // OpenAccess reads the record and the roster. The caller closes the result.
 func OpenAccess(ctx context.Context, opts Options) (*Access, error) {
 	s := newSession(ctx, opts)
+	s.heals = true
 	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Line()))
 	if err != nil {
 		s.close()
@@ -38,7 +39,7 @@ func (a *Access) IsSender() bool { return a.s.Home.Key.ID() == a.Record.Sender }
 
 // CheckKeyed returns why the user may not work with the package's key and its relays now, or nil.
 func (a *Access) CheckKeyed() error {
-	if a.IsSender() {
+	if a.IsSender() || a.s.healsLender() {
 		return nil
 	}
 	switch me, err := a.s.ownEntry(a.Record); {

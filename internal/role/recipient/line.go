@@ -44,7 +44,8 @@ func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
 func (s *session) deputysLine(rec *record.Record) (_ record.Recipient, is bool) {
 	deputy, appointed := rec.Deputy(s.Home.Key.ID())
 	me, named := rec.Recipient(s.Home.Key.ID())
-	return record.Recipient{Recipient: deputy.Recipient, State: record.Waiting, Collected: true}, s.looks && appointed && (!named || me.Revoked)
+	asRecipient := named && !me.Revoked && (!s.heals || me.Collected && !rec.Ended())
+	return record.Recipient{Recipient: deputy.Recipient, State: record.Waiting, Collected: true}, s.looks && appointed && !asRecipient
 }
 
 func (s *session) hasKeyOf(line record.Recipient) bool {

@@ -30,8 +30,10 @@ type session struct {
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
 	relays *transport.Client // authenticates with the key named, unless the sender is withdrawn
-	looks  bool              // it saves no contents and signs nothing, so a deputy may run it
-	clock  *follow.Clock     // dates its statements
+	// heals says that it needs the package's key, and may not sign for it.
+	heals bool
+	looks bool          // it saves no contents and signs nothing, so a deputy may run it
+	clock *follow.Clock // dates its statements
 
 	download statement.DownloadID // names its lease
 	reported bool                 // it has tried to take that lease
@@ -218,7 +220,13 @@ func (s *session) pieceAt(off int64) int { return pieceAt(s.geometry, off) }
 
 // released reports whether the relays no longer serve the delivery to this user.
 func (s *session) released() bool {
-	return len(s.record.Release) > 0 || s.record.OnlyLent() && s.me.ID != identity.ID{}
+	return len(s.record.Release) > 0 || s.record.OnlyLent() && s.me.ID != identity.ID{} && !s.healsLender()
+}
+
+// healsLender reports whether a deputy is healing a delivery that only a later version keeps.
+func (s *session) healsLender() bool {
+	_, asDeputy := s.deputysLine(s.record)
+	return s.heals && asDeputy && s.record.OnlyLent()
 }
 
 func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
