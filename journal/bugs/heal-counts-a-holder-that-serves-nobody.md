@@ -1,6 +1,6 @@
 # `heal` counted a holder that serves nobody
 - Rows: A10 of the list at bb3da490
-- Scripts: heal-counts-a-holder-that-serves-nobody
+- Scripts: none
 - Tests: TestHealReplacesAHolderThatServesNobody, TestReportsAloneWinALotOnlyOneMoreCopy
 - State: mended
 - Cost: a false report lets a healer give a lot that has one holder one more. A recipient's gift needs relays of this release

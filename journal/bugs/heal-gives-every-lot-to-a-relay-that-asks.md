@@ -1,6 +1,6 @@
 # `heal` gave nearly every lot to a relay that asked
 - Rows: A10 of the list at bb3da490
-- Scripts: heal-gives-every-lot-to-a-relay-that-asks
+- Scripts: none
 - Tests: TestARelaysOwnWordWinsItNoMoreLotsThanTheParity
 - State: mended
 - Cost: a recipient's rerun may send some begun lots anew, if one relay had more of them than the parity

@@ -1,6 +1,6 @@
 # Relays that repaired were reported as refusing
 - Rows: C7 of the list at bb3da490
-- Scripts: relays-that-repair-are-reported-as-refusing
+- Scripts: none
 - Tests: TestAHolderThatCopiesLostLotsAgainIsNotReported
 - State: mended
 - Cost: a holder that only puts requests off is reported one lookup later
