@@ -24,7 +24,10 @@ import (
 	"baton/internal/files/tree"
 )
 
-const historyName, chainName = "ascmhl", "ascmhl_chain.xml"
+// HistoryName is the name of a history's folder.
+const HistoryName = "ascmhl"
+
+const chainName = "ascmhl_chain.xml"
 
 // errOlderFormat means a list of MHL version 1, which is no ASC MHL.
 var errOlderFormat = errors.New("it is of the older MHL format")
@@ -108,10 +111,15 @@ type unreadable struct {
 
 func (u unreadable) Unwrap() error { return u.error }
 
-// readLists returns what some manifests with one scope expect, taken as generations, the oldest first.
-func readLists(files ...string) (expectations, error) {
-	all := expectations{}
-	var ignore []string
+// A demand is what some manifests expect of one folder.
+type demand struct {
+	expectations
+	ignore []string
+}
+
+// readLists takes some manifests with one scope as generations, the oldest first.
+func readLists(files ...string) (*demand, error) {
+	all := &demand{expectations: expectations{}}
 	for _, file := range files {
 		m, err := decode[manifest](file)
 		switch {
@@ -128,13 +136,9 @@ func readLists(files ...string) (expectations, error) {
 			}
 		}
 		all.add(m)
-		ignore = append(ignore, m.Ignore...)
+		all.ignore = append(all.ignore, m.Ignore...)
 	}
-	for name := range all {
-		if isIgnored(name, ignore) {
-			delete(all, name)
-		}
-	}
+	maps.DeleteFunc(all.expectations, func(name string, _ expectation) bool { return isIgnored(name, all.ignore) })
 	return all, nil
 }
 
@@ -181,12 +185,15 @@ func (l listed) isOriginal() bool {
 	return false
 }
 
+// plainBraces keeps doublestar from reading {a,b} as a choice. It leaves escaped characters alone.
+var plainBraces = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`)
+
 // isIgnored reads patterns as the lines of a .gitignore file. It leaves the lists of nested histories alone, which
 // every history ignores and yet refers to.
 func isIgnored(name string, patterns []string) bool {
 	for end := 0; end < len(name); end++ {
 		step, _, isFolder := strings.Cut(name[end:], "/")
-		if end += len(step); step == historyName {
+		if end += len(step); step == HistoryName {
 			break
 		}
 		ignored := false
@@ -197,7 +204,7 @@ func isIgnored(name string, patterns []string) bool {
 			if strings.Contains(pattern, "/") {
 				pattern, subject = strings.TrimPrefix(pattern, "/"), name[:end]
 			}
-			if matches, _ := doublestar.Match(norm.NFC.String(pattern), subject); matches && (isFolder || !foldersOnly) { // a wrong pattern matches nothing
+			if matches, _ := doublestar.Match(plainBraces.Replace(norm.NFC.String(pattern)), subject); matches && (isFolder || !foldersOnly) { // a wrong pattern matches nothing
 				ignored = !negated
 			}
 		}
@@ -220,15 +227,16 @@ func manifestsIn(folder string) (files []string, _ error) {
 }
 
 // readHistory returns what the history in folder expects of the folder above it, its own manifests included.
-func readHistory(folder string) (expectations, error) {
+func readHistory(folder string) (*demand, error) {
 	c, err := decode[chain](filepath.Join(folder, chainName))
-	var files []string
-	if errors.Is(err, fs.ErrNotExist) { // the manifests' names begin with their numbers
-		files, err = manifestsIn(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
+	present, err := manifestsIn(folder)
 	if err != nil {
 		return nil, err
 	}
+	var files []string
 	slices.SortStableFunc(c.Generations, func(a, b listed) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	for _, l := range c.Generations {
 		file := filepath.Join(folder, l.Path.Text)
@@ -239,6 +247,10 @@ func readHistory(folder string) (expectations, error) {
 		}
 		files = append(files, file)
 	}
+	// The chain is written last, so it may lack the newest manifests. Their names begin with their numbers.
+	files = append(files, slices.DeleteFunc(present, func(file string) bool {
+		return slices.ContainsFunc(files, func(chained string) bool { return strings.EqualFold(spelling(chained), spelling(file)) })
+	})...)
 	if len(files) == 0 {
 		return nil, unreadable{folder, errors.New("it holds no hash list")}
 	}
@@ -247,7 +259,7 @@ func readHistory(folder string) (expectations, error) {
 		return nil, err
 	}
 	for _, l := range c.Generations {
-		all[spelling(historyName+"/"+l.Path.Text)] = l.expectation()
+		all.expectations[spelling(HistoryName+"/"+l.Path.Text)] = l.expectation()
 	}
 	return all, nil
 }

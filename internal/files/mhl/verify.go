@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -30,14 +32,12 @@ type MismatchError struct{ error }
 
 func (e *MismatchError) Unwrap() error { return e.error }
 
-// Verify checks the package at top against each history in it, and against each manifest that lies directly in it.
-// It returns how many lists it has found. Files that no list names are no fault. No file is hashed unless all are
+// Verify checks the package at top against each history in it, each manifest that lies directly in it, and the
+// history beside it, which is that of a drive. It returns how many lists it has found. Files that no list names are no fault. No file is hashed unless all are
 // there, with the right sizes.
 func Verify(ctx context.Context, top string, files Package, tracker *progress.Tracker) (lists int, err error) {
 	v := &verification{Package: files, top: top, tracker: tracker, layout: files.Listing().Layout()}
-	if files.Listing().Entries[0].Kind != listing.Folder {
-		return 0, nil
-	} else if err := v.gather(ctx); err != nil {
+	if err := v.gather(ctx); err != nil {
 		return 0, err
 	}
 	const heading = "it does not match its ASC MHL list"
@@ -65,15 +65,24 @@ type verification struct {
 }
 
 func (v *verification) gather(ctx context.Context) error {
+	if folder := filepath.Join(filepath.Dir(v.top), HistoryName); isFolder(folder) {
+		if err := v.expect(".", func() (*demand, error) { return readPart(folder, filepath.Base(v.top)) }); err != nil {
+			return err
+		}
+	}
+	if v.Listing().Entries[0].Kind != listing.Folder {
+		return nil
+	}
 	loose, err := manifestsIn(v.top)
 	if err != nil {
 		return err
 	}
 	for _, file := range loose {
-		if err := v.expect(".", func() (expectations, error) { return readLists(file) }); err != nil {
+		if err := v.expect(".", func() (*demand, error) { return readLists(file) }); err != nil {
 			return err
 		}
 	}
+	outer := ignores{}
 	for i, e := range v.Listing().Entries {
 		if e.Kind != listing.Folder {
 			continue
@@ -81,18 +90,63 @@ func (v *verification) gather(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 		scope := v.Listing().Inner(i)
-		folder := filepath.Join(v.top, scope, historyName)
-		if info, err := os.Stat(folder); err != nil || !info.IsDir() { // the scan has refused a folder that can't be read
+		folder := filepath.Join(v.top, scope, HistoryName)
+		if !isFolder(folder) || outer.cover(path.Join(scope, HistoryName)) { // the scan has refused a folder that can't be read
 			continue
-		} else if err := v.expect(scope, func() (expectations, error) { return readHistory(folder) }); err != nil {
+		} else if err := v.expect(scope, func() (*demand, error) { return outer.read(folder, scope) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// readPart returns what the history in folder expects of one name beside it, by the paths below that name.
+func readPart(folder, name string) (*demand, error) {
+	whole, err := readHistory(folder)
+	if err != nil {
+		return nil, err
+	}
+	part, name := &demand{expectations: expectations{}}, spelling(name)
+	for listed, want := range whole.expectations {
+		if first, rest, _ := strings.Cut(listed, "/"); first == name {
+			part.expectations[spelling(rest)] = want
+		}
+	}
+	return part, nil
+}
+
+// ignores are the patterns of histories, by their scopes. They also hold for the histories nested in those.
+type ignores map[string][]string
+
+// cover reports whether a history above a path ignores it.
+func (all ignores) cover(name string) bool {
+	name = spelling(name)
+	for scope := name; scope != "."; {
+		scope = path.Dir(scope)
+		if patterns := all[scope]; patterns != nil && isIgnored(strings.TrimPrefix(name, scope+"/"), patterns) {
+			return true
+		}
+	}
+	return false
+}
+
+// read is [readHistory] without what outer histories ignore, and notes the history's own patterns.
+func (all ignores) read(folder, scope string) (*demand, error) {
+	l, err := readHistory(folder)
+	if err == nil {
+		maps.DeleteFunc(l.expectations, func(name string, _ expectation) bool { return all.cover(path.Join(scope, name)) })
+		all[spelling(scope)] = l.ignore
+	}
+	return l, err
+}
+
 // expect compares what a list says of the folder scope with the listing, and notes the hashes that are due.
-func (v *verification) expect(scope string, read func() (expectations, error)) error {
+func (v *verification) expect(scope string, read func() (*demand, error)) error {
 	all, err := read()
 	if bad, is := errors.AsType[unreadable](err); is && errors.Is(err, errOlderFormat) {
 		v.tracker.Warn("the files are not checked against " + printable.Text(bad.file) + ": " + bad.Error())
@@ -110,13 +164,13 @@ func (v *verification) expect(scope string, read func() (expectations, error)) e
 			v.entries[spelling(l.Inner(i))] = i
 		}
 	}
-	for name, want := range all {
+	for name, want := range all.expectations {
 		name = spelling(path.Join(scope, name))
 		i, has := v.entries[name]
 		switch e := l.Entries[i]; {
 		case !has && v.LeavesOut(name), e.Kind == listing.Symlink: // no bytes of it are sent
 		case !has || e.Kind != listing.File:
-			v.problems.Add(l.Name+"/"+name, isMissing)
+			v.problems.Add(path.Join(l.Name, name), isMissing)
 		case want.algorithm == nil:
 			v.problems.Add(l.Path(i), "the list has no hash for it but a failed or an unknown one")
 		case want.size != nil && *want.size != e.Size:

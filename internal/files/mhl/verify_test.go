@@ -87,6 +87,12 @@ func TestHistories(t *testing.T) {
 		"an altered generation": {files: treetest.Files{"Clips/a": "abcde", chainFile: chain("0001.mhl")}, want: "0001.mhl: its c4 differs"},
 		"a chain that climbs":   {files: treetest.Files{chainFile: chain("../../x.mhl")}, want: "is not inside its folder"},
 		"a path that climbs":    {files: treetest.Files{first: manifest(hashes(file("../a", "original", "")))}, want: "is not inside its folder"},
+		"braces in a pattern":   {files: treetest.Files{"Clips/a": "abcdE", second: ignoring("{a,b}")}, want: "its xxh64 differs"},
+		"a chain that lags": {files: treetest.Files{
+			"Clips/a": "abcde", "b": "abc", chainFile: chain("0001.mhl"), second: manifest(hashes(file("b", "original", ""))),
+		}, want: "b: it has 3 bytes"},
+		"an ignored nested one": {files: treetest.Files{"Clips/a": "abcde", "B/ascmhl/0001.mhl": original, second: ignoring("B")}},
+		"ignored from above":    {files: treetest.Files{"B/ascmhl/0001.mhl": original, second: ignoring("a")}},
 		"an older list":         {files: treetest.Files{"Clips/a": "abcde", "old.mhl": `<hashlist version="1.1"><hash><file>b</file></hash></hashlist>`}},
 	} {
 		files := treetest.Files{first: original}
