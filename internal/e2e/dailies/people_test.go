@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -92,5 +93,145 @@ func TestEachCardThatFailsUnderOneNameHasAnEvent(t *testing.T) {
 		ct.Check(s.t, os.RemoveAll(s.path("A001")))
 		s.write(treetest.Files{"A001/tuesday": treetest.Symlink("/elsewhere")})
 		s.expect(s.once(), 5, "failed A001")
+	})
+}
+
+func TestNoDisguiseUndoesAPersonsAct(t *testing.T) {
+	t.Parallel()
+	acts := map[string]func(s scene, id string){
+		"cancelled": func(s scene, id string) { s.run(s.alice, "cancel", id) },
+		"revoked":   func(s scene, id string) { s.run(s.alice, "revoke", id, "--to", "bob") },
+		"by_hand": func(s scene, id string) {
+			s.run(s.alice, "send", s.path("A001"), "--replaces", id, "--exclude", "fees.pdf")
+		},
+	}
+	disguises := map[string]func(s scene){
+		"renamed": func(s scene) { s.rename("A001", "new") },
+		"renamed and touched": func(s scene) {
+			s.needBirthTimes()
+			s.rename("A001", "new")
+			s.write(treetest.Files{"new/a": "another long clip"})
+		},
+		"filed": func(s scene) {
+			s.write(treetest.Files{"new": treetest.Folder})
+			s.rename("A001", "new/A001")
+		},
+	}
+	for reason, act := range acts {
+		for name, disguise := range disguises {
+			t.Run(reason+", "+name, func(t *testing.T) {
+				play(t, func(s scene) {
+					s.write(treetest.Files{"A001/a": "a rather long clip", "A001/fees.pdf": "fees"})
+					act(s, s.expect(s.once(), 0, "handed_off A001")[0].Delivery)
+					disguise(s)
+					s.expect(s.once("--to", "carol"), 5, "held new "+reason)
+				})
+			})
+		}
+	}
+}
+
+func TestACancelHoldsForAnUploadThatAutosendHasResumed(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/a": strings.Repeat("clip", 1e6)})
+		sending := s.alice.Start(s.t.Context(), "send", s.path("A001"), "--to", "bob", "--copies", "1", "--limit", "100kB")
+		time.Sleep(5 * time.Second)
+		sending.Kill()
+		running := s.alice.Start(s.t.Context(), s.command("--quiet", "0", "--limit", "100kB")...)
+		time.Sleep(10 * time.Second)
+		running.Kill()
+		s.run(s.alice, "cancel", s.newest())
+		s.expect(s.once(), 5, "held A001 cancelled")
+	})
+}
+
+func TestWhatWasToStayAtHomeWaitsIfItComesBack(t *testing.T) {
+	t.Parallel()
+	for name, keep := range map[string]func(s scene){
+		"cut by a consent": func(s scene) {
+			s.expect(s.once(), 0, "handed_off A001")
+			ct.Check(s.t, os.Remove(s.path("A001/contract.pdf")))
+			s.expect(s.once(), 5, "held A001 lost_files")
+			s.allow("A001")
+		},
+		"excluded by a lost pattern": func(s scene) {
+			s.expect(s.once("--exclude", "*.pdf"), 0, "handed_off A001")
+			ct.Check(s.t, os.Remove(s.path("A001/contract.pdf")))
+			s.write(treetest.Files{"A001/b": "late"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s scene) {
+				s.write(treetest.Files{"A001/a": "a rather long clip", "A001/contract.pdf": "secret"})
+				keep(s)
+				s.expect(s.once(), 0, "handed_off A001 2")
+				s.write(treetest.Files{"A001/contract.pdf": "secret"})
+				s.expect(s.once(), 5, "held A001 excluded")
+				s.allow("A001")
+				s.expect(s.once(), 0, "handed_off A001 3")
+			})
+		})
+	}
+}
+
+func TestARenameLetsNoExcludedCardGo(t *testing.T) {
+	play(t, func(s scene) {
+		s.needBirthTimes()
+		s.write(treetest.Files{"HR/salaries": "secret"})
+		s.expect(s.once("--exclude", "HR"), 0)
+		s.expect(s.once(), 5, "held HR excluded")
+		s.rename("HR", "do not send")
+		s.expect(s.once(), 5, "held do not send excluded")
+	})
+}
+
+func TestAnOldCardDoesNotGoToTheNextClient(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"spot/spot.mov": "the first render", "spot/quote": "100", "other/a": "renamed later"})
+		s.expect(s.once(), 0, "handed_off other", "handed_off spot")
+		s.write(treetest.Files{"spot/spot.mov": "the second render"})
+		s.rename("other", "done")
+		s.expect(s.onceFor("carol"), 5, "held done other_people", "held spot other_people")
+	})
+}
+
+func TestARevocationFollowsACardThroughARename(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"cut.mov": "the first render"})
+		s.run(s.alice, "revoke", s.expect(s.once("--to", "carol"), 0, "handed_off cut.mov")[0].Delivery, "--to", "carol")
+		s.rename("cut.mov", "ep1.mov")
+		s.expect(s.once("--to", "carol"), 0)
+		s.write(treetest.Files{".render": "the second render"})
+		s.rename(".render", "ep1.mov")
+		s.expect(s.once("--to", "carol"), 5, "held ep1.mov revoked")
+	})
+}
+
+func TestWhatCardsHaveInCommonMakesNoKin(t *testing.T) {
+	play(t, func(s scene) {
+		offload := func(card, clip string) {
+			s.write(treetest.Files{card + "/show.cube": "lut"})
+			if ct.Check(s.t, os.Chtimes(s.path(card+"/show.cube"), time.Time{}, time.Unix(1e9, 0))); clip != "" {
+				s.write(treetest.Files{card + "/clip": clip})
+			}
+		}
+		offload("A001", "")
+		s.expect(s.once(), 0, "handed_off A001")
+		offload("A001", "monday's clip")
+		s.run(s.alice, "cancel", s.expect(s.once(), 0, "handed_off A001 2")[0].Delivery)
+		ct.Check(s.t, os.RemoveAll(s.path("A001")))
+		offload("A002", "tuesday's clip")
+		s.expect(s.once(), 0, "handed_off A002")
+	})
+}
+
+func TestAnotherFolderHasItsOwnPatternsAndPeople(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/proxy.mov": "small", "A001/clip.ari": "the original"})
+		s.expect(s.once("--exclude", "*.ari"), 0, "handed_off A001")
+		card := s.path("A001")
+		s.dir = s.t.TempDir()
+		ct.Check(s.t, os.Rename(card, s.path("A001")))
+		s.expect(s.onceFor("carol"), 0, "handed_off A001")
 	})
 }

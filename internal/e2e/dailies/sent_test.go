@@ -4,6 +4,7 @@ package dailies
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -59,8 +60,8 @@ func TestAHookHearsOfAHandoffOnlyWhileItIsTrue(t *testing.T) {
 		"an edit that keeps size and time": {func(s scene) { s.edit("A001/a", "ONE") }, false},
 		"a cancel": {func(s scene) {
 			s.run(s.alice, "cancel", s.newest())
-			time.Sleep(time.Hour)
 		}, false},
+		"a revocation of everyone": {func(s scene) { s.run(s.alice, "revoke", s.newest(), "--to", "bob") }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s scene) {
@@ -193,5 +194,31 @@ func TestTheNextCardNeedsAMarkerOfItsOwn(t *testing.T) {
 		s.expect(s.once(flags...), 75, "waiting A001 marker")
 		s.write(treetest.Files{"A001/a": "the next clip", "A001/reports/offload.pdf": "tuesday"})
 		s.expect(s.once(flags...), 0, "handed_off A001")
+	})
+}
+
+func TestAHoldEndsWithItsCause(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/a": "one", "A001/b": "second", "A001/a.thm": "thumbnail"})
+		first := s.expect(s.once(), 0, "handed_off A001")[0]
+		ct.Check(s.t, os.Remove(s.path("A001/b")))
+		s.expect(s.once(), 5, "held A001 lost_files")
+		s.run(s.alice, "send", s.path("A001"), "--replaces", first.Delivery)
+		s.expect(s.once("--exclude", "*.thm"), 0)
+		s.rename("A001", "B001")
+		s.expect(s.once("--exclude", "*.thm"), 0)
+	})
+}
+
+func TestALateResourceForkIsSent(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/take.sd2": "sound"})
+		s.expect(s.once(), 0, "handed_off A001")
+		fork := []byte("\x00\x05\x16\x07\x00\x02\x00\x00" + strings.Repeat("\x00", 16) + "\x00\x02")
+		for _, n := range []uint32{9, 50, 32, 2, 82, 5000} { // the kind, place and length of two entries
+			fork = binary.BigEndian.AppendUint32(fork, n)
+		}
+		s.write(treetest.Files{"A001/._take.sd2": string(fork) + strings.Repeat("\x00", 32) + strings.Repeat("x", 5000)})
+		s.expect(s.once(), 0, "handed_off A001 2")
 	})
 }

@@ -164,7 +164,7 @@ class UnattendedRules:
             self.need("AS4 a card arrives whole, or is held for a person's correction", card in held and corrected or versions and versions[-1]["tree"] == trees[-1], last, card)
             for op in own:
                 self.need("AS2 each version is the card as it once was", op["tree"] in trees, op, card)
-                self.need("AS5 the hook hears of each handoff", op["delivery"] in heard, op, card)
+                self.need("AS5 the hook hears of each handoff that is still true of its card", op["delivery"] in heard or op["tree"] != trees[-1], op, card)
                 if corrected:
                     self.need("AS6 what a person has excluded goes out no more", "A/secret" not in op["tree"] or when(op["status"]["handed_off"]) < min(by_hand.values()), op)
         self.need("AS4 --once exits with 0 unless a card is held", last["rc"] == (5 if by_hand else 0), last, last["err"][-300:])

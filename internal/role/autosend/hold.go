@@ -22,8 +22,6 @@ func (r Reason) Effect() string {
 		return "sends a correction without those files"
 	case ByHand, Excluded:
 		return "sends it with those files"
-	case OtherPeople:
-		return "sends a correction to the recipients of that delivery"
 	case Lost:
 		return "sends it again"
 	case Expired, SameFiles:

@@ -3,11 +3,13 @@ package autosend
 // This file keeps the patterns of earlier commands from being forgotten.
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"baton/internal/files/source"
 	"baton/internal/role/sender"
+	"baton/internal/system/disk"
 )
 
 // noteCommand keeps the run's choice of files in the cover, and beside it the patterns that only earlier runs had.
@@ -23,6 +25,7 @@ func (r *run) withhold(names []string) error {
 	c := r.ledger.cover
 	for _, name := range names {
 		n := r.ledger.get(name)
+		n.WithheldFrom = disk.OriginOf(filepath.Join(r.Dir, name))
 		n.Withheld = bytesOf(r.lacking(stringsOf(slices.Concat(n.Withheld, c.Lapsed))))
 		if err := r.ledger.put(n); err != nil {
 			return err
@@ -37,14 +40,15 @@ func (r *run) lacking(patterns []string) []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(patterns))), func(p string) bool { return slices.Contains(r.Choice.Exclude, p) })
 }
 
-// withheld returns the card's paths that the noted patterns leave out, or those with which autosend has sent its kin.
-func (t *try) withheld(files *source.Source, noted []string, kin []version) (inners []string, _ error) {
-	noted = t.lacking(noted)
-	if rest, err := source.Without(noted, t.Dir, []string{t.name}); err != nil || len(rest) == 0 {
-		return []string{""}, err
+// withheld returns the card's paths that the noted patterns leave out, or those with which its kin have gone from
+// this folder. Another folder has another command.
+func (t *try) withheld(files *source.Source, found traces, kin []version) (inners []string, _ error) {
+	if found.barred {
+		inners = append(inners, "")
 	}
+	noted := found.withheld
 	for _, k := range kin {
-		if k.newest && !k.byHand {
+		if k.local && !k.byHand {
 			patterns, _, err := sender.Patterns(t.user.Home, k.id)
 			if noted = append(noted, patterns...); err != nil {
 				return nil, err

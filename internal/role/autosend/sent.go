@@ -1,7 +1,7 @@
 package autosend
 
 // People and hooks wipe a card that is called sent. So that has one meaning: a fresh glance shows the stamp whose
-// bytes are in a delivery, and that delivery is delivered, or in custody and not known to be lost.
+// bytes are in a delivery, and that delivery is delivered, or in custody for someone and not known to be lost.
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,18 +28,28 @@ import (
 const (
 	// lostState is the standing of a delivery in custody, of which the relays are known to lack a part.
 	lostState record.State = "lost"
-	// freshFor is how long a handoff is taken for true without a question to the network.
+	// desertedState is that of one whose recipients are all revoked.
+	desertedState record.State = "revoked for everyone"
+	// freshFor is how long a handoff's own count of the copies stands.
 	freshFor = time.Minute
 	// confirmedAtOnce is how many deliveries a list asks about at the same time.
 	confirmedAtOnce = 16
 )
 
-// standing returns a delivery's state, or [lostState].
-func standing(ctx context.Context, user *account.Account, id delivery.ID) (record.State, error) {
+var errOtherCard = errors.New("the card has changed since, or is another one")
+
+func isDeserted(r *record.Record) bool {
+	return r.State == record.InCustody && !slices.ContainsFunc(r.Recipients, func(to record.Recipient) bool { return !to.Revoked })
+}
+
+// standing returns a delivery's state, or [desertedState], or [lostState] if it is to count the copies.
+func standing(ctx context.Context, user *account.Account, id delivery.ID, count bool) (record.State, error) {
 	known, err := user.Read(ctx, id, "")
 	if err != nil {
 		return "", err
-	} else if known.State != record.InCustody {
+	} else if isDeserted(known) {
+		return desertedState, nil
+	} else if known.State != record.InCustody || !count {
 		return known.State, nil
 	}
 	viewer, err := user.Viewer()
@@ -82,7 +93,7 @@ func Confirm(ctx context.Context, user *account.Account, cards []Card) error {
 			continue
 		}
 		group.Go(func() error {
-			state, err := standing(ctx, user, c.Delivery)
+			state, err := standing(ctx, user, c.Delivery, true)
 			if err != nil {
 				return err
 			} else if user.Progress.Advance(0); !isGood(state) {
@@ -98,16 +109,14 @@ func Confirm(ctx context.Context, user *account.Account, cards []Card) error {
 // If its error is of the class [fault.Later], it can't tell yet.
 func CheckHandoff(ctx context.Context, config Config, path string, id delivery.ID, at time.Time) error {
 	_, err := patiently(ctx, &config, path, func(ctx context.Context, advance func()) (none struct{}, _ error) {
+		user := config.Account.Reporting(progress.From(ctx))
+		if state, err := standing(ctx, user, id, time.Since(at).Abs() > freshFor); err != nil {
+			return none, err
+		} else if !isGood(state) {
+			return none, fmt.Errorf("the delivery is %s by now", state)
+		}
 		if _, err := os.Lstat(path); os.IsNotExist(err) {
 			return none, nil
-		}
-		user := config.Account.Reporting(progress.From(ctx))
-		if time.Since(at).Abs() > freshFor {
-			if state, err := standing(ctx, user, id); err != nil {
-				return none, err
-			} else if !isGood(state) {
-				return none, fmt.Errorf("the delivery is %s by now", state)
-			}
 		}
 		l, err := readLedger(user.Home, keyOf(filepath.Dir(path)))
 		if err != nil {
@@ -120,8 +129,10 @@ func CheckHandoff(ctx context.Context, config Config, path string, id delivery.I
 		}
 		defer config.Account.Progress.Busy()() // this may read the whole card
 		err = checkNothingNew(ctx, user, path, id, choice.Options)
-		if after, _ := glanceAt(ctx, path, choice); after.Stamp != before.Stamp || err != nil && isAbsent(path, err) {
+		if after, _ := glanceAt(ctx, path, choice); after.Entries < before.Entries || err != nil && isAbsent(path, err) {
 			return none, errMoved // as when another hook is wiping it
+		} else if after.Stamp != before.Stamp {
+			return none, errOtherCard
 		}
 		return none, err
 	})
@@ -144,7 +155,7 @@ func checkNothingNew(ctx context.Context, user *account.Account, path string, id
 		}
 	}
 	if !has {
-		return errors.New("the card has changed since, or is another one")
+		return errOtherCard
 	}
 	return nil
 }
