@@ -69,15 +69,15 @@ export function uploadView(signal, r, link, back) {
   const fields = h(".pad.stack", { onchange: scale.check }, sources.el,
     field("Title", input("title", "", { maxlength: 1024, spellcheck: null })), field("Note", textarea("note", "", { spellcheck: null })),
     h(".columns", symlinks.el, limitField()), portable, openFiles, scale.trouble, h("p.dim", "The link is good for one delivery. Once you send, it works on this computer only."));
-  const another = button("", "Another link", back);
+  const another = button("", "Another link", () => { scale.callOff(); back(); });
+  const sending = form(".page", card("What to send", null, fields), [scale.tally, another, h("button.primary", icon("up"), "Send the files")], async ({ title, note, limit }) => {
+    if (!(await scale.cleared(sending, () => [contents(), ...new FormData(sending)]))) return;
+    await post("link/send", { ...contents(), link, title, note, limit }, signal);
+    location.hash = "#/transfers";
+  });
   return [
     h("header.top", h("", h("h1", "Send to ", h("bdi", to)), h("p.dim", "Your files are encrypted here, and the relays can't read them."))),
     h("dl.facts", fact("The link is for", h("bdi", r.name)), fact("At most", size(r.max_bytes)), fact("The link lapses", when(r.lapses)), fact("Status", badge(...states[r.state]))),
-    !usable ? [notice(h("p", r.to === me.id ? "This is your own link. Pass it on." : "Nothing more can be sent by this link. Ask for a new one.")), h("", another)]
-      : form(".page", card("What to send", null, fields), [scale.tally, another, h("button.primary", icon("up"), "Send the files")], async ({ title, note, limit }) => {
-        if (!(await scale.cleared())) return;
-        await post("link/send", { ...contents(), link, title, note, limit }, signal);
-        location.hash = "#/transfers";
-      }),
+    !usable ? [notice(h("p", r.to === me.id ? "This is your own link. Pass it on." : "Nothing more can be sent by this link. Ask for a new one.")), h("", another)] : sending,
   ];
 }

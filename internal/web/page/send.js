@@ -35,7 +35,7 @@ function newDraft(first = {}, key = 0, from = first) {
   const volunteers = volunteerPicker("Only with these volunteers", "Every copy stays within both lists, for the life of the delivery.", from.holders?.volunteers);
   const exclude = textarea("exclude", from.exclude?.join("\n"), { rows: 1, placeholder: "Such as *.tmp, one a line" });
   const symlinks = symlinksField(from.symlinks), portable = portableBox(from.portable), openFiles = openFilesBox(from.open_files);
-  const again = tickBox("again", earlier ? "Send it even if it holds no data, or I have revoked one of these people from such files"
+  const again = tickBox("again", earlier ? "Send it even if it lacks most of the earlier version, or I have revoked one of these people from such files"
     : "Make a new delivery, even if the relays still hold the same files for these people, or I have revoked one of them from such files", from.again);
   const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.chosen(), portable: portable.control.checked, open_files: openFiles.control.checked, earlier, again: again.control.checked });
   const scale = weigher(contents);
@@ -52,7 +52,7 @@ function newDraft(first = {}, key = 0, from = first) {
         field("Copies on relays", input("copies", from.copies ?? 3, { type: "number", min: 1, max: 16, required: true })), limitField(from.limit_bytes, from.limit)),
       tickBox("urgent", "Urgent: the recipients' queues fetch it first", from.urgent), again)),
   ];
-  const clear = button("", "Start over", () => el.replaceWith(newDraft(first, key).el));
+  const clear = button("", "Start over", () => { scale.callOff(); el.replaceWith(newDraft(first, key).el); });
   function shown() {
     const values = Object.fromEntries(new FormData(el));
     return {
@@ -62,7 +62,7 @@ function newDraft(first = {}, key = 0, from = first) {
   }
   const el = form(".page", content, [scale.tally, clear, h("button.primary", icon("up"), "Send")], async () => {
     checkNext(first, shown().holders, el);
-    const consent = await scale.cleared();
+    const consent = await scale.cleared(el, shown);
     if (!consent) return;
     const asked = { ...shown(), ...consent, to: await houses.chosen(), replaces, was: first.was };
     async function send(discard, signal) {

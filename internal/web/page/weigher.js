@@ -81,23 +81,39 @@ export function weigher(contents) {
 
   const check = () => asked !== JSON.stringify(contents()) && weigh();
 
+  let click = new AbortController();
+  const callOff = () => click.abort();
+
+  /** A click on Send is for the form as it stood. @param {HTMLFormElement} form @param {() => unknown} values */
+  async function counted(form, values) {
+    const { signal } = (click = new AbortController()), clicked = JSON.stringify(values());
+    const isEdited = () => JSON.stringify(values()) !== clicked, calledOff = new Promise((resolve) => signal.addEventListener("abort", resolve));
+    for (const type of ["input", "change", "click"]) form.addEventListener(type, () => isEdited() && callOff(), { signal });
+    for (let awaited; awaited !== weighing && !signal.aborted;) await Promise.race([(awaited = weighing), calledOff]);
+    const stands = !signal.aborted && !isEdited();
+    callOff();
+    if (!stands) throw new Error("Not sent: the form has changed since you chose Send.");
+  }
+
   /**
    * cleared resolves to the consent for new paths, or to false if the form may not be sent as it is. An error may
-   * have been mended on the disk, and a new version's files may have changed, so it looks at those again. A new
-   * version goes only with warnings that the user has seen.
+   * have been mended on the disk, and a new version's files may have changed, so it looks at those again. Nothing
+   * goes with a warning that the user has not seen. It throws if the form is edited, or callOff() is called, meanwhile.
+   * @param {HTMLFormElement} form
+   * @param {() => unknown} values all that the form would send
    * @returns {Promise<false | { approved?: string }>}
    */
-  async function cleared() {
+  async function cleared(form, values) {
     const seen = shown, isNext = Boolean(contents().earlier);
     if (seen?.error || isNext) weigh();
     else check();
-    for (let awaited; awaited !== weighing;) await (awaited = weighing);
+    await counted(form, values);
     const { warnings = [], approval } = shown?.tally ?? {};
-    const unseen = isNext && warnings.some((text) => !seen?.tally?.warnings?.includes(text));
+    const unseen = warnings.some((text) => !seen?.tally?.warnings?.includes(text));
     if (!shown?.error && !unseen && (!approval || approval === approved)) return { approved: approval };
     tally.append(h("span.held", shown?.error ? "Not sent: see the error above." : unseen && !approval ? " · Not sent yet: read this, then choose Send again." : " · Not sent yet: decide about the new files."));
     trouble.scrollIntoView({ block: "center" });
     return false;
   }
-  return { tally, trouble, check, cleared };
+  return { tally, trouble, check, cleared, callOff };
 }
