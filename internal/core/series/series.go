@@ -70,6 +70,6 @@ func House(r *record.Record, line record.Recipient) string {
 // CameByLink reports whether key has used a link of that name, in any of the versions.
 func CameByLink(versions []*record.Record, key identity.ID, name string) bool {
 	return slices.ContainsFunc(versions, func(version *record.Record) bool {
-		return slices.ContainsFunc(version.Recipients, func(line record.Recipient) bool { return line.Link == name && line.Owner == key })
+		return slices.ContainsFunc(version.Recipients, func(line record.Recipient) bool { return SameHouse(line.Link, name) && line.Owner == key })
 	})
 }
