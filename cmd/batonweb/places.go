@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"syscall/js"
 
 	"baton/internal/browser/save"
@@ -19,6 +20,16 @@ type (
 	stream    struct{ js js.Value }
 	file      struct{ js js.Value }
 )
+
+func (f folder) Name() string { return f.js.Get("root").Get("name").String() }
+
+func (f folder) List(path string) ([]string, error) {
+	joined, err := do(f.js, "list", path)
+	if err != nil {
+		return nil, err
+	}
+	return strings.FieldsFunc(joined.String(), func(r rune) bool { return r == '/' }), nil
+}
 
 func (f folder) Allows(name string) (bool, error) {
 	allowed, err := do(f.js, "allows", name)

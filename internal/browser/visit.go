@@ -106,7 +106,7 @@ func (v *Visit) SaveInto(ctx context.Context, folder save.Folder) error {
 		return fault.Usage.Wrap(ErrNeedsProgram)
 	}
 	v.user.Progress.Phase("trying the folder", 0)
-	tree, err := save.Prepare(ctx, folder, v.listing, v.link.Delivery.Short())
+	tree, err := save.Prepare(ctx, folder, v.listing, v.link.Delivery.Short(), v.cover.Replaces || v.cover.Replaced)
 	if errors.Is(err, save.ErrNames) {
 		return needsProgram{err}
 	} else if err != nil {

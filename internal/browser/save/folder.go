@@ -16,6 +16,9 @@ import (
 
 // A Folder is one that the user has let the page write to. Its paths have slashes, and it is safe for concurrent use.
 type Folder interface {
+	Name() string
+	// List returns the names in the folder at path, or in this one for "".
+	List(path string) ([]string, error)
 	// Allows reports whether the browser would give something this name.
 	Allows(name string) (bool, error)
 	// Stat fails with [fs.ErrNotExist] if nothing is at path.

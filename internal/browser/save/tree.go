@@ -25,6 +25,8 @@ type Tree struct {
 	layout  listing.Layout
 	notice  string // the name of the file that says that the package is incomplete
 	spare   bool   // this run has made the notice, and nothing else yet
+	// onlyChecks says that all entries are there, but may be those of another version.
+	onlyChecks bool
 
 	turns   chan struct{}
 	closing sync.WaitGroup
@@ -47,21 +49,31 @@ Open its link again, in the same browser, and choose this folder. The page remov
 `
 
 // Prepare makes every check that needs none of the package's bytes, so it can come before the link is used. The tag
-// names the delivery. The caller closes the tree.
-func Prepare(ctx context.Context, folder Folder, l *listing.Listing, tag string) (*Tree, error) {
+// names the delivery, and oneOfSeveral says that its package has other versions. The caller closes the tree.
+func Prepare(ctx context.Context, folder Folder, l *listing.Listing, tag string, oneOfSeveral bool) (*Tree, error) {
 	if err := checkNames(ctx, folder, l); err != nil {
+		return nil, err
+	} else if err := checkNotInside(folder, l); err != nil {
 		return nil, err
 	}
 	var problems tree.Problems
 	found, err := survey(ctx, folder, l, func(f finding) bool { return f != blocked }, &problems)
 	if err != nil {
 		return nil, err
-	} else if err := problems.Err("other files are in the way"); err != nil {
-		return nil, fault.WithHint(err, inTheWayHint)
 	}
 	t := &Tree{
 		folder: folder, listing: l, layout: l.Layout(), notice: "Incomplete delivery " + tag + ".txt",
 		turns: make(chan struct{}, maxClosing), found: found, filling: map[int]*filling{},
+	}
+	if _, _, err := folder.Stat(t.notice); err != nil {
+		if err := t.checkUnmarked(ctx, oneOfSeveral); err != nil {
+			return nil, err
+		}
+	}
+	if err := problems.Err("other files are in the way"); err != nil {
+		return nil, fault.WithHint(err, inTheWayHint)
+	} else if t.onlyChecks {
+		return t, nil
 	}
 	if err := t.writeNotice(); err != nil {
 		_ = t.Close()
@@ -247,7 +259,9 @@ func (t *Tree) Commit(ctx context.Context, check endpoint.Check) (string, error)
 			last = span.Entry
 		}
 	}
-	if err := changed.Err("the folder does not have the bytes that were sent"); err != nil {
+	if err := changed.Err("the folder does not have the bytes that were sent"); err != nil && t.onlyChecks {
+		return "", fault.WithHint(err, otherVersionHint)
+	} else if err != nil {
 		return "", fault.WithHint(err, inTheWayHint)
 	}
 	t.removeNotice()

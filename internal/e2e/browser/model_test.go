@@ -19,6 +19,7 @@ import (
 // A computer is a model of a browser and its disk, as the trials found Chromium and Firefox to behave.
 type computer struct {
 	mu      sync.Mutex
+	name    string            // of the chosen folder
 	files   map[string][]byte // a folder is nil
 	room    int               // for the files and the drafts
 	drafts  int               // their bytes
@@ -96,6 +97,20 @@ func (c *computer) has(want map[string][]byte) bool {
 }
 
 func (c *computer) names() []string { return slices.Sorted(maps.Keys(c.files)) }
+
+func (c *computer) Name() string { return c.name }
+
+func (c *computer) List(dir string) (names []string, _ error) {
+	err := c.use(func() error {
+		for name := range c.files {
+			if path.Dir(name) == path.Clean(dir) {
+				names = append(names, path.Base(name))
+			}
+		}
+		return nil
+	})
+	return names, err
+}
 
 func (*computer) Allows(name string) (bool, error) { return !strings.HasSuffix(name, ".lnk"), nil }
 

@@ -37,6 +37,8 @@ export async function prepareDownloads() {
  */
 export async function startDownload(worker, { name, size, port }, signal, onlost) {
   const address = scope + crypto.randomUUID();
+  // The browser lets go of this lock however the page goes, and the worker then fails the download.
+  await new Promise((held) => navigator.locks.request(address, () => (held(null), new Promise(() => {}))));
   await ask(worker, { address, offer: { name, size, port } }, [port]);
   const check = async (/** @type {boolean} */ begun) => (await ask(worker, { address, begun })) || signal.aborted || onlost();
   // The frame loads the site's own error page if the browser has bypassed the worker.

@@ -56,6 +56,13 @@ export class Folder {
     return folder.getFileHandle(name, { create });
   }
 
+  /** @param {string} path @returns {Promise<string>} the names in it, with slashes between them */
+  async list(path) {
+    const [folder] = await this.split(`${path}/`), names = [];
+    for await (const name of folder.keys()) names.push(name);
+    return names.join("/");
+  }
+
   /** @param {string} name */
   allows(name) {
     return this.root.getFileHandle(name).then(() => true, (error) => !isAny(error, "TypeError"));

@@ -22,19 +22,22 @@ scope.onmessage = (/** @type {ExtendableMessageEvent} */ { data, ports: [answer]
   answer.postMessage(known.has(address) && !(begun && offers.has(address)));
 };
 
-/** @param {MessagePort} port */
-function streamOf(port) {
+/** @param {MessagePort} port @param {string} address the name of a lock that the page holds */
+function streamOf(port, address) {
   const tell = (/** @type {DownloadNews} */ news) => port.postMessage(news);
   /** @type {(Uint8Array | "end")[]} */
   const arrived = [];
-  let wake = () => {};
+  let wake = () => {}, isWhole = false;
   return new ReadableStream({
     start(out) {
       port.onmessage = (/** @type {MessageEvent<Uint8Array | "end" | "abort">} */ { data }) => {
         if (data === "abort") return out.error(new Error("the page has stopped the download"));
+        isWhole = data === "end";
         arrived.push(data);
         wake();
       };
+      // Firefox would list what it has as complete once this worker ends, and Chromium would wait for ever.
+      navigator.locks.request(address, () => isWhole || out.error(new Error("the page has gone")));
       for (let i = 0; i < writesAhead; i++) tell("more");
     },
     async pull(out) {
@@ -55,7 +58,7 @@ scope.onfetch = (/** @type {FetchEvent} */ event) => {
   const offer = offers.get(event.request.url);
   if (!offer) return;
   offers.delete(event.request.url);
-  event.respondWith(new Response(streamOf(offer.port), {
+  event.respondWith(new Response(streamOf(offer.port, event.request.url), {
     headers: {
       "Content-Type": "application/octet-stream", "X-Content-Type-Options": "nosniff", "Content-Length": String(offer.size),
       "Content-Disposition": `attachment; filename*=UTF-8''${escaped(offer.name)}`,
