@@ -81,7 +81,7 @@ func recipientOf(r account.Recipient) Recipient {
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Paused: r.Paused, HasPart: r.HasPart, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: ID(r.Owner), Page: r.Page, Browser: r.Browser, LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
-		HasVersion: r.HasVersion, HasDelivery: DeliveryID(r.HasDelivery),
+		StillAwaited: r.StillAwaited, HasVersion: r.HasVersion, HasDelivery: DeliveryID(r.HasDelivery),
 		Reason: Reason(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: partyOf(r.AddedBy), RevokedBy: partyOf(r.RevokedBy),
 	}
@@ -92,7 +92,7 @@ func (r Recipient) internal() account.Recipient {
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Paused: r.Paused, HasPart: r.HasPart, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: identity.ID(r.Owner), Page: r.Page, Browser: r.Browser, LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
-		HasVersion: r.HasVersion, HasDelivery: deliveryID(r.HasDelivery),
+		StillAwaited: r.StillAwaited, HasVersion: r.HasVersion, HasDelivery: deliveryID(r.HasDelivery),
 		Reason: statement.Cause(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: r.AddedBy.internal(), RevokedBy: r.RevokedBy.internal(),
 	}

@@ -201,7 +201,7 @@ type Hooks struct {
 	Mail          Mail
 }
 
-func (h Hooks) list() (hooks []notify.Hook, err error) {
+func (h Hooks) list(possible []EventKind) (hooks []notify.Hook, err error) {
 	if h.Func != nil {
 		hooks = append(hooks, funcHook(h.Func))
 	}
@@ -222,7 +222,7 @@ func (h Hooks) list() (hooks []notify.Hook, err error) {
 		return nil, fault.Usage.Errorf("there is a webhook's secret, but no webhook")
 	}
 	if h.Mail.isSet() {
-		hook, err := h.Mail.hook()
+		hook, err := h.Mail.hook(possible)
 		if err != nil {
 			return nil, err
 		}
@@ -334,7 +334,7 @@ type WaitOptions struct {
 // If Wait is called again with the same hooks, it sends them only the events that they have not yet accepted. A
 // Func is identified by its name in the program. Any step that a recipient takes counts as progress.
 func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {
-	hooks, err := o.list()
+	hooks, err := o.list(waitEvents)
 	if err != nil {
 		return Status{}, public(err)
 	}

@@ -24,21 +24,27 @@ type Mail struct {
 	CurrentPassword func() string
 }
 
-var hookEvents = []EventKind{
-	EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded, EventBlocked, EventUnblocked, EventHookLate, EventHookFailed,
-	EventHandedOff, EventCollected, EventSigned, EventRecipientFailed, EventRevoked, EventOverdue, EventDelivered, EventCancelled, EventExpired,
-	EventSafe, EventShort, EventEndangered, EventLost, EventUnknown, EventWaiting, EventHeld,
-}
+// The events of each command.
+var (
+	waitEvents = []EventKind{
+		EventHandedOff, EventCollected, EventSigned, EventRecipientFailed, EventRevoked, EventDelivered, EventCancelled, EventExpired,
+		EventSafe, EventShort, EventEndangered, EventLost, EventUnknown,
+	}
+	troubleEvents  = []EventKind{EventBlocked, EventUnblocked, EventHookLate, EventHookFailed}
+	sentEvents     = slices.Concat(waitEvents, []EventKind{EventOverdue}, troubleEvents)
+	receiveEvents  = slices.Concat([]EventKind{EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded}, troubleEvents)
+	autosendEvents = slices.Concat([]EventKind{EventHandedOff, EventFailed, EventWaiting, EventHeld}, troubleEvents)
+)
 
 func (m Mail) isSet() bool { return len(m.To)+len(m.Events) > 0 || m.From+m.Server+m.Password != "" }
 
 // key identifies a mail hook. It returns "" if there is no mail hook.
 func (m Mail) key() string { return strings.Join(slices.Sorted(slices.Values(m.To)), ",") }
 
-func (m Mail) hook() (notify.Hook, error) {
+func (m Mail) hook(possible []EventKind) (notify.Hook, error) {
 	for _, kind := range m.Events {
-		if !slices.Contains(hookEvents, kind) {
-			return nil, fault.WithHint(fault.Usage.Errorf("there is no event %q to mail", kind), "the events are "+strings.Trim(fmt.Sprint(hookEvents), "[]"))
+		if !slices.Contains(possible, kind) {
+			return nil, fault.WithHint(fault.Usage.Errorf("this command has no event %q to mail", kind), "its events are "+strings.Trim(fmt.Sprint(possible), "[]"))
 		}
 	}
 	return notify.Mail(notify.MailOptions{To: m.To, From: m.From, Server: m.Server, Password: m.Password, CurrentPassword: m.CurrentPassword, Compose: m.compose})

@@ -122,6 +122,9 @@ func readProof(path string, net *network.Network) (*Proof, error) {
 	if err != nil {
 		return nil, err
 	}
+	if report.IsPage(data) {
+		return nil, fault.WithHint(fault.Usage.Errorf("%s is a report, and not a proof", printable.Text(path)), "open it in a browser, save the proof that it offers, and verify that file")
+	}
 	proven, opened, err := opening.VerifyProof(data, net)
 	if err != nil {
 		return nil, fault.Integrity.Errorf("%s is no valid proof: %w", printable.Text(path), err)

@@ -81,7 +81,8 @@ type Status struct {
 func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
 
 // Unsigned returns the recipients whose receipt is missing: those that have not signed, and are not revoked.
-// A delivery that was cancelled, replaced or never handed off has none.
+// A delivery that was cancelled or never handed off has none, and one that was replaced only those that are
+// [Recipient.StillAwaited].
 func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), recipientOf) }
 
 // Having returns the Signers for whom version is the latest that they have signed for.
@@ -135,6 +136,9 @@ type Recipient struct {
 	// Withdrawn says that the recipient has no valid invite left. For an unused link, it says that of the deputy
 	// who made it, and the link is then void. It is set only for the sender, in the status of a single delivery.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// StillAwaited says that the delivery is replaced, but that no later version takes its place for this recipient,
+	// who has not signed. It is set only for the sender and the deputies.
+	StillAwaited bool `json:"still_awaited,omitempty"`
 	// HasVersion is the latest version of the package that the key ID has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
 	// HasDelivery is the id of that version. Two corrections that were sent at the same time have the same version number.

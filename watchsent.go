@@ -31,7 +31,7 @@ type WatchSentOptions struct {
 // at a time, and one without.
 func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 	w := &watcher{WatchOptions: WatchOptions{Hooks: o.Hooks, Every: o.Every, Timeout: o.Timeout, Once: o.Once, Seen: o.Seen}, client: c}
-	return w.call(ctx, func(user *account.Account, hooks []notify.Hook) error {
+	return w.call(ctx, sentEvents, func(user *account.Account, hooks []notify.Hook) error {
 		if o.Overdue < 0 {
 			return fault.Usage.Errorf("the time until a recipient is overdue can't be negative")
 		}

@@ -40,7 +40,8 @@ func receiptOf(got baton.Receipt) receipt {
 		r.RawExtra = nil
 	}
 	if c := got.Changes; c != nil {
-		r.Changes = &baton.Changes{Since: c.Since, Added: escaped(c.Added), Changed: escaped(c.Changed), Removed: escaped(c.Removed)}
+		r.Changes = new(*c)
+		r.Changes.Added, r.Changes.Changed, r.Changes.Removed = escaped(c.Added), escaped(c.Changed), escaped(c.Removed)
 	}
 	return r
 }

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
+	"baton/internal/core/series"
 	"baton/internal/system/disk"
 )
 
@@ -107,6 +108,11 @@ func (c Contacts) NameOf(id identity.ID) string {
 		}
 	}
 	return first
+}
+
+// Called returns the contacts' names that a link or a team of this name could be taken for.
+func (c Contacts) Called(name string) []string {
+	return slices.DeleteFunc(c.Names(), func(other string) bool { return !series.SameHouse(other, name) })
 }
 
 // OtherNames returns id's names in order, without name.

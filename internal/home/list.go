@@ -48,7 +48,7 @@ func (b Book) ReadList(path string) ([]Listed, error) {
 }
 
 func (b Book) parseList(text string) ([]Listed, error) {
-	lines, err := readLines(text)
+	lines, err := readLines(text, b.Contacts)
 	if err != nil {
 		return nil, err
 	}

@@ -145,6 +145,13 @@ func TestAContactIsNeverTakenForAHeaderOrForCells(t *testing.T) {
 	}
 }
 
+func TestAContactIsNeverTakenForAComment(t *testing.T) {
+	odd := Book{Contacts: Contacts{"ann": ann.ID(), "#post": ben.ID()}}
+	if people, err := odd.parseList("ann\n#post\n#crew"); err != nil || len(people) != 2 {
+		t.Errorf("got %v and %v", people, err)
+	}
+}
+
 func TestAnOldIDIsRefusedHoweverTheListSpellsItsName(t *testing.T) {
 	rekeyed := Book{Contacts: Contacts{"Lee Ann": ann.ID(), "Müller": ann.ID(), "Möller": ben.ID(), "O'Brien": ann.ID()}}
 	for _, name := range []string{`"Lee, Ann"`, "Lee\u00a0Ann", "Lee  Ann", "M\uFFFDller", "M?ller", "MÜLLER", "O’Brien"} {

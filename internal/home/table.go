@@ -44,8 +44,8 @@ var comment = regexp.MustCompile("^(#($|[^0-9,;|\t])|\"?sep=.?\"?[,;|]*$|```[a-z
 
 var errCommentOrRow = errors.New("is that a comment or a row? Start the line with # and a space, or give the row another name")
 
-// readLines returns the lines of text, with comments made blank.
-func readLines(text string) ([]string, error) {
+// readLines returns the lines of text, with comments made blank. A contact's name is no comment.
+func readLines(text string, contacts Contacts) ([]string, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, fault.WithHint(fault.Usage.Errorf("it is not text"), "save it as CSV UTF-8")
 	}
@@ -54,7 +54,8 @@ func readLines(text string) ([]string, error) {
 		if isSecret(line) {
 			return nil, fault.Usage.Errorf("line %d: that is a secret, not an id: keep it private, and share what `baton id` prints", i+1)
 		}
-		if line = trim(line); !comment.MatchString(line) {
+		line = trim(line)
+		if _, isContact := contacts[line]; isContact || !comment.MatchString(line) {
 			continue
 		}
 		// A spreadsheet writes "#N/A" for a name that it has not found, and "########" for a date that does not fit.

@@ -46,8 +46,6 @@ func (p place) path() (string, error) {
 	path := p.typed()
 	if path == "" {
 		return "", errNoPlace
-	} else if err := disk.RefuseURL(path); err != nil {
-		return "", err
 	}
 	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
 		dir, err := os.UserHomeDir()
@@ -56,7 +54,9 @@ func (p place) path() (string, error) {
 		}
 		path = dir + path[1:]
 	}
-	if !filepath.IsAbs(path) {
+	if err := disk.RefuseURL(path); err != nil {
+		return "", err
+	} else if !filepath.IsAbs(path) {
 		return "", fault.WithHint(fault.Usage.Errorf("%s is no full path", printable.Text(path)), "start it at the top of a drive, or with ~/")
 	}
 	path, err := disk.ResolveParents(path)

@@ -2,14 +2,12 @@ package web
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"baton"
 	"baton/internal/core/digest"
-	"baton/internal/core/printable"
 )
 
 // This file fills in the send's form for the next version of a delivery. The send then states all that the form has
@@ -54,36 +52,6 @@ func (s *server) nextVersion(ctx context.Context, id baton.DeliveryID, _ *http.R
 // approvalOf stands for exactly these new paths.
 func approvalOf(paths []string) string {
 	return digest.Sum("new paths", []byte(strings.Join(paths, "\x00"))).String()
-}
-
-// losses warns of what a recipient's update from the earlier version to next would not keep.
-func (s *server) losses(ctx context.Context, earlier baton.DeliveryID, next *baton.Listing) (warnings []string) {
-	then, err := s.fileList(ctx, earlier)
-	if err != nil {
-		return []string{"these files can't be compared with the earlier version's: " + err.Error()}
-	}
-	if then.Name != next.Name {
-		warnings = append(warnings, fmt.Sprintf(`this version is named "%s", and the earlier one "%s", so recipients get it beside their copy`, printable.Text(next.Name), printable.Text(then.Name)))
-	}
-	inner := func(list *baton.Listing, i int) string { return strings.TrimPrefix(list.Path(i), list.Name+"/") }
-	has := make(map[string]bool, len(next.Entries))
-	for i := range next.Entries {
-		has[inner(next, i)] = true
-	}
-	var cut []string
-	for i, e := range then.Entries {
-		if path := inner(then.Listing, i); i > 0 && e.Kind != baton.Folder && !has[path] {
-			cut = append(cut, path)
-		}
-	}
-	if len(cut) == 0 {
-		return warnings
-	}
-	names := printable.Text(strings.Join(cut[:min(len(cut), shownNames)], ", "))
-	if more := len(cut) - shownNames; more > 0 {
-		names += fmt.Sprintf(" and %d more", more)
-	}
-	return append(warnings, fmt.Sprintf("this version lacks %d of the earlier one's files: %s", len(cut), names))
 }
 
 // keepSigners cuts each team of a send of only the changes down to those of its members who have the earlier version.

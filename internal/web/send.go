@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"baton"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/files/objectstore"
@@ -94,9 +94,7 @@ func (s *server) preview(ctx context.Context, c contents) (t tally, _ error) {
 	if err != nil {
 		return tally{}, err
 	}
-	if earlier, err := delivery.ParseID(c.Earlier); err == nil {
-		warnings = append(s.losses(ctx, baton.DeliveryID(earlier), planned.Files), warnings...)
-	}
+	warnings = slices.DeleteFunc(warnings, func(text string) bool { return strings.HasPrefix(text, "the new version is not for ") }) // of the stand-in above
 	all := newTree(planned.Files).spans[0]
 	t.Files, t.Bytes, t.Warnings = all.Files, all.Bytes, warnings[:min(len(warnings), maxWarnings)]
 	return t, nil

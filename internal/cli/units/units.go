@@ -60,6 +60,9 @@ func (s Size) String() string {
 // Type implements pflag.Value.
 func (Size) Type() string { return "SIZE" }
 
+// mostLikeMegabits is the highest plain number that is refused as a rate. No call to the record nodes ends in time at that.
+const mostLikeMegabits = 10_000
+
 // Set implements pflag.Value. The unit must say whether it counts bits or bytes.
 func (r *Rate) Set(text string) error {
 	value, unit, ok := parseQuantity(text)
@@ -74,6 +77,8 @@ func (r *Rate) Set(text string) error {
 			text, amount, Rate(math.Round(value/8)), amount, Bits(value))
 	case unit != "":
 		ok = false
+	case value <= mostLikeMegabits:
+		return fmt.Errorf("%.40q would be bytes a second, at which nothing gets through: write a unit, as in %[2]gMbit or %[2]gMB", text, value)
 	}
 	if !ok || (value > 0 && value < 1) {
 		return fmt.Errorf("%.40q is not a rate such as 200Mbit or 25MB", text)

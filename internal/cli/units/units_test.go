@@ -33,7 +33,8 @@ func TestSize(t *testing.T) {
 
 func TestRate(t *testing.T) {
 	check(t, map[string]Rate{
-		"0": 0, "200Mbit": 25e6, "25MB": 25e6, "25MB/s": 25e6, "1Gbit/s": 125e6, "80Mbps": 10e6, "1MiB": 1 << 20, "100mbps": 12.5e6, "8kbit": 1000, "1000": 1000,
+		"0": 0, "200Mbit": 25e6, "25MB": 25e6, "25MB/s": 25e6, "1Gbit/s": 125e6, "80Mbps": 10e6, "1MiB": 1 << 20, "100mbps": 12.5e6, "8kbit": 1000, "25000": 25000,
+		"200": refused, "1000": refused, "200B": 200,
 		"200Mb": refused, "25mb": refused, "25mb/s": refused, "100M": refused, "1g/s": refused, "1mib": refused, "1bit": refused, "fast": refused, "5MB/h": refused, "": refused,
 	})
 }

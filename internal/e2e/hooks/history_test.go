@@ -180,7 +180,8 @@ func TestAMailNamesTheLateHouse(t *testing.T) {
 		t.Errorf("the mails are %+v", mails)
 	}
 	for said, flags := range map[string][]string{
-		"no event": {"--mail-events", "late"}, "needs a server": {"--smtp", server.Addr}, "nobody": {"--mail", "nobody"}, "receives nothing": {"--out", d.dir},
+		"no event": {"--mail-events", "late"}, `no event "received"`: {"--mail-events", "received"},
+		"needs a server": {"--smtp", server.Addr}, "nobody": {"--mail", "nobody"}, "receives nothing": {"--out", d.dir},
 		"must not hold the password": {"--smtp", "smtp://a:b@" + server.Addr}, "no webhook": {"--webhook-secret-file", d.path("password")},
 	} {
 		ct.Fails(t, d.alice.Run(t.Context(), slices.Concat(watch, flags)...), 2, said)

@@ -38,8 +38,8 @@ func interrupt(c console.Console, watch *cluster.Process) string {
 func TestManyRunsTellTheStoryOfOne(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3, TimeScale: 20}, func(c console.Console) {
 		const watch = "alice watch --sent --json --overdue 100s --every 2s"
-		// Runs with a hook keep their own history. This one mails an event that these watches never have.
-		const idleHook = "--mail desk@example.org --smtp smtp://127.0.0.1 --mail-events untrusted"
+		// Runs with a hook keep their own history. This one mails an event that never comes here.
+		const idleHook = "--mail desk@example.org --smtp smtp://127.0.0.1 --mail-events hook_failed"
 		c.Send("reel", 1000, "--to bob")
 		running, runs := c.Start(watch), ""
 		cron := func(period time.Duration) {

@@ -39,8 +39,29 @@ func gather(name string, paths []string) (walker, error) {
 		}
 		w.parts = append(w.parts, p)
 	}
+	if err := refuseNested(w.parts); err != nil {
+		return w, err
+	}
 	slices.SortFunc(w.parts, func(a, b part) int { return cmp.Compare(a.name, b.name) })
 	return w, nil
+}
+
+// refuseNested refuses a path that lies inside another. Nobody wants a file twice, and that is what a shell makes of
+// --exclude *.xlsx: all matches but the first become paths to send.
+func refuseNested(parts []part) error {
+	named := map[string]bool{}
+	for _, p := range parts {
+		named[p.given] = true
+	}
+	for _, p := range parts {
+		for inner, above := p.given, filepath.Dir(p.given); above != inner; inner, above = above, filepath.Dir(above) {
+			if named[above] {
+				return fault.WithHint(fault.Usage.Errorf("%s is among the paths to send, and so is the folder around it, %s", printable.Text(p.given), printable.Text(above)),
+					"to leave files out, give each pattern its own --exclude, in quotes")
+			}
+		}
+	}
+	return nil
 }
 
 // gathered reports whether the user named several paths, so that the package's top folder does not exist on disk.

@@ -15,12 +15,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// AwaitDelivered returns the status once every recipient has signed. It fails if the delivery ends in another way.
-// A recipient's step counts as progress. see is called with each status that is read, which includes the latest
+// AwaitDelivered returns the status once every recipient has signed, for it or for a later version. It fails if the
+// delivery ends in another way. A recipient's step counts as progress. see is called with each status that is read, which includes the latest
 // verdict. h has the events that were reported before.
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, spells *Spells, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
+	var toldOf delivery.ID
 	relays, toldLapsed := NewLookouts(spells), map[identity.ID]bool{}
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
@@ -31,6 +32,13 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		}
 		if err != nil || s.Arrived() {
 			return s, err
+		}
+		if s.ReplacedBy != toldOf {
+			toldOf = s.ReplacedBy
+			a.Progress.Warn(fmt.Sprintf("delivery %s is replaced by %s, so a receipt for a later version counts too", id.Short(), toldOf.Short()))
+		}
+		if s.signedLater {
+			return s, nil
 		}
 		a.Progress.Wait("")
 		complete, named := s.Signed()

@@ -108,6 +108,9 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	for _, k := range read {
 		all = append(all, k.Status)
 	}
+	if err == nil {
+		err = persist(ctx, func() error { return a.followSuccessors(ctx, viewer, all, kept, catalog) })
+	}
 	slices.SortFunc(all, Older)
 	a.markStalled(ctx, all...)
 	return all, err

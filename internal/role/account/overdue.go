@@ -4,21 +4,19 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"baton/internal/core/record"
 )
 
 // Overdue says that some recipients have not signed in the time that their sender allows.
 const Overdue EventKind = "overdue"
 
 // Unsigned returns the recipients that have not signed, and are not revoked. Nobody owes a receipt before the
-// handoff, after a cancel, or for a version that is replaced.
+// handoff, after a cancel, or for a version whose place a later one has taken for them.
 func (s Status) Unsigned() []Recipient {
-	if s.HandedOff.IsZero() || s.Cancelled || s.Replaced() {
+	if s.HandedOff.IsZero() || s.Cancelled {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.Recipients), func(r Recipient) bool {
-		return r.Standing == record.Complete || r.Standing == record.Revoked
+		return !r.owesReceipt() || s.Replaced() && !r.StillAwaited
 	})
 }
 

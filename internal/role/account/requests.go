@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/series"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -113,7 +114,7 @@ func (a *Account) requests(ctx context.Context) (all []Request, _ error) {
 
 func (a *Account) requestsNamed(ctx context.Context, name string) ([]Request, error) {
 	all, err := a.requests(ctx)
-	return slices.DeleteFunc(all, func(r Request) bool { return r.Filing.Name.Text != norm.NFC.String(name) }), err
+	return slices.DeleteFunc(all, func(r Request) bool { return !series.SameHouse(r.Filing.Name.Text, name) }), err
 }
 
 // writeOut gives the open links among all their secrets.

@@ -80,7 +80,8 @@ type Status struct {
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
 	MyStanding record.RecipientState `json:"my_standing,omitempty"`
 
-	passing bool // Custody has not lasted long enough for an event of its own
+	passing     bool // Custody has not lasted long enough for an event of its own
+	signedLater bool // it is replaced, and each of its recipients has signed for it or for a later version
 }
 
 // A Recipient is one line of a [Status]: a person, a link or a team. A team shows the state of the member who has
@@ -116,6 +117,9 @@ type Recipient struct {
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no valid invite left.
 	// For an unused link, it says that of the deputy who made it.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// StillAwaited tells the sender of a replaced version that the recipient has not signed, and that no later version
+	// takes its place for them.
+	StillAwaited bool `json:"still_awaited,omitempty"`
 	// HasVersion is the latest version of the package that ID has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
 	// HasDelivery is that version. Two corrections that were sent at once have one number.

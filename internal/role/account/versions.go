@@ -71,8 +71,14 @@ func (v Viewer) Among(s Status, versions []*record.Record) Status {
 	if s.Version == 0 {
 		return s
 	}
+	var later []Status
 	for _, r := range versions {
-		s.Versions = append(s.Versions, Edition{r.Number(), r.ID, standing(r)})
+		if s.Versions = append(s.Versions, Edition{r.Number(), r.ID, standing(r)}); r.Number() > s.Version {
+			later = append(later, v.Status(r))
+		}
+	}
+	if v.Manages(s) {
+		s = s.followedBy(later)
 	}
 	s.Signers = v.signers(versions)
 	lineless := make(map[identity.ID]Recipient, len(s.Signers))

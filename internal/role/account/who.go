@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 	"baton/internal/home"
 	"baton/internal/role/sender"
 )
@@ -135,7 +136,7 @@ func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	for _, team := range who.Teams {
 		name := norm.NFC.String(team.Name)
 		stays := func(line record.Recipient) bool {
-			return line.Team == name && !line.Revoked && !slices.Contains(ids, line.ID)
+			return series.SameHouse(line.Team, name) && !line.Revoked && !slices.Contains(ids, line.ID)
 		}
 		if !slices.ContainsFunc(known.Recipients, stays) {
 			editor.Houses = append(editor.Houses, name)
@@ -157,12 +158,12 @@ func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who)
 	var words, exact []string // contacts and groups; those who are meant only as keys
 	for word := range strings.SplitSeq(strings.Join(who.People, ","), ",") {
 		word = norm.NFC.String(strings.TrimSpace(word))
-		house := houseKeys(known, word)
-		contact, isContact := contacts[word]
 		if _, err := identity.ParseID(word); err == nil {
 			exact = append(exact, word)
-		} else if len(house) == 0 || isContact && len(known.Lines(contact)) > 0 {
+		} else if len(houseKeys(known, word)) == 0 {
 			words = append(words, word)
+		} else {
+			words = append(words, slices.DeleteFunc(contacts.Called(word), func(name string) bool { return len(known.Lines(contacts[name])) == 0 })...)
 		}
 		houses = append(houses, word)
 	}
@@ -220,7 +221,7 @@ func (a *Account) namesIn(words, lists []string) (names []string, _ error) {
 // houseKeys returns the keys that known names as the link or the team called name.
 func houseKeys(known *record.Record, name string) (ids []identity.ID) {
 	for _, line := range known.Recipients {
-		if name != "" && (line.Link == name || line.Team == name) {
+		if series.SameHouse(line.Link, name) || series.SameHouse(line.Team, name) {
 			ids = append(ids, line.ID)
 		}
 	}

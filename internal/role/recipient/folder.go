@@ -1,6 +1,7 @@
 package recipient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,13 +120,13 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := r.chooseWithConsent(ctx); err != nil {
 		return plan, err
 	}
-	if err := r.refuseGoingBack(); err != nil {
-		return plan, vetoError{err}
-	}
 	r.limitConsent()
 	partial := filepath.Join(r.Out, dest.PartialName(p.listing, dest.Options{Tag: r.Delivery.String(), Only: p.only}))
 	r.halfMerged = dest.HalfMerged(partial)
-	r.warnIfReplaced()
+	r.warnIfReplaced(ctx)
+	if err := cmp.Or(r.refuseGoingBack(), r.refuseOwnFolder()); err != nil {
+		return plan, vetoError{err}
+	}
 	if err := r.findSeries(ctx); err != nil {
 		return plan, err
 	}

@@ -117,7 +117,7 @@ func (s *storage) prepare(ctx context.Context) (plan download.Plan, err error) {
 		return plan, err
 	}
 	s.limitConsent()
-	s.warnIfReplaced()
+	s.warnIfReplaced(ctx)
 	if err := s.findEarlier(ctx); err != nil {
 		return plan, err
 	}

@@ -53,6 +53,9 @@ func (r Report) Stem() string { return "delivery-" + r.Delivery.Short() }
 // pageStart begins every page.
 const pageStart = "<!doctype html>\n<meta charset=\"utf-8\">\n<meta name=\"generator\" content=\"baton report\">\n"
 
+// IsPage reports whether data begins as a report's page does.
+func IsPage(data []byte) bool { return bytes.HasPrefix(data, []byte(pageStart)) }
+
 //go:embed report.html
 var pageText string
 

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 	"baton/internal/core/statement"
 	"baton/internal/home"
 )
@@ -64,7 +65,9 @@ func (a Addressees) Distinct() (d Addressees, _ error) {
 		}
 	}
 	for _, p := range a.people() {
-		p.team = norm.NFC.String(p.team)
+		if p.team = norm.NFC.String(p.team); d.teamAt(p.team) >= 0 {
+			p.team = d.Teams[d.teamAt(p.team)].Name
+		}
 		if team, seen := groups[p.id]; seen && team != p.team {
 			return d, errNamedTwice(p, team)
 		} else if groups[p.id] = p.team; !seen {
@@ -77,7 +80,7 @@ func (a Addressees) Distinct() (d Addressees, _ error) {
 		}
 		if name = norm.NFC.String(name); d.teamAt(name) >= 0 {
 			return d, oneName(name)
-		} else if !slices.Contains(d.Links, name) {
+		} else if !hasHouse(d.Links, name) {
 			d.Links = append(d.Links, name)
 		}
 	}
@@ -90,7 +93,38 @@ func (a Addressees) Distinct() (d Addressees, _ error) {
 func (a Addressees) empty() bool { return len(a.To)+len(a.Teams)+len(a.Links) == 0 }
 
 func (a Addressees) teamAt(name string) int {
-	return slices.IndexFunc(a.Teams, func(team Team) bool { return team.Name == name })
+	return slices.IndexFunc(a.Teams, func(team Team) bool { return series.SameHouse(team.Name, name) })
+}
+
+func (a Addressees) hasHouse(name string) bool { return a.teamAt(name) >= 0 || hasHouse(a.Links, name) }
+
+// spelledAs returns a with the names that known has for its links and teams. A link's key derives from its name, so
+// other capitals would otherwise make a second link, without the first one's protections.
+func (a Addressees) spelledAs(known *record.Record) Addressees {
+	spell := func(typed string, nameOf func(record.Recipient) string) string {
+		name, best := typed, 0
+		for _, line := range known.Recipients {
+			rank := 1 // earlier releases let a delivery have one house in several spellings
+			if nameOf(line) == typed {
+				rank++
+			}
+			if !line.Revoked {
+				rank += 2
+			}
+			if rank > best && series.SameHouse(nameOf(line), typed) {
+				name, best = nameOf(line), rank
+			}
+		}
+		return name
+	}
+	a.Teams, a.Links = slices.Clone(a.Teams), slices.Clone(a.Links)
+	for i, team := range a.Teams {
+		a.Teams[i].Name = spell(team.Name, func(line record.Recipient) string { return line.Team })
+	}
+	for i, name := range a.Links {
+		a.Links[i] = spell(name, func(line record.Recipient) string { return line.Link })
+	}
+	return a
 }
 
 func (a *Addressees) add(p person) {
@@ -189,7 +223,13 @@ func (a Addressees) describe(h *home.Home) string {
 	for _, p := range a.people() {
 		names = append(names, cmp.Or(contacts.NameOf(p.id), p.id.String()))
 	}
-	return printable.Text(strings.Join(append(names, a.Links...), ", "))
+	for _, name := range a.Links {
+		if len(contacts.Called(name)) > 0 {
+			name = "the link or team " + name
+		}
+		names = append(names, name)
+	}
+	return printable.Text(strings.Join(names, ", "))
 }
 
 // with returns a and others together. Someone may then be in two teams, or in a team and alone.
@@ -241,7 +281,7 @@ func (a Addressees) fits(known *record.Record) error {
 	}
 	teams := map[identity.ID]string{}
 	for _, line := range known.Recipients {
-		if !line.Revoked && (a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team)) {
+		if !line.Revoked && (a.teamAt(line.Link) >= 0 || hasHouse(a.Links, line.Team)) {
 			return oneName(line.Link + line.Team)
 		}
 		teams[line.ID] = line.Team

@@ -11,12 +11,12 @@ package sender
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 )
 
 // A revocation names one revoked line of a record. The line has another if it is added and revoked again.
@@ -112,7 +112,7 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 	standing, revoked := all.entries()
 	ofPerson, ofHouse := map[identity.ID][]entry{}, map[string][]entry{}
 	for _, n := range standing {
-		who, house := n.Signer(), spelling(n.house())
+		who, house := n.Signer(), series.HouseKey(n.house())
 		ofPerson[who], ofHouse[house] = append(ofPerson[who], n), append(ofHouse[house], n)
 	}
 	for _, r := range revoked {
@@ -124,11 +124,11 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 		reopens := func(n entry) bool {
 			return n.in == r.in && (n.house() == r.house() || n.NamedAt() > r.RevokedAt) || n.addedAfter(date)
 		}
-		if house != (revocation{}) && !slices.Contains(ignored, house) && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) {
+		if house != (revocation{}) && !slices.Contains(ignored, house) && !slices.ContainsFunc(ofHouse[series.HouseKey(r.house())], reopens) {
 			bars = append(bars, bar{entry: r})
 			people = append(people, all.ownersOf(r.house())...)
 		}
-		letsBack := func(n entry) bool { return n.outranks(r) && (n.Link == "" || sameHouse(n.Link, r.house())) }
+		letsBack := func(n entry) bool { return n.outranks(r) && (n.Link == "" || series.SameHouse(n.Link, r.house())) }
 		for _, who := range people {
 			if who != (identity.ID{}) && !slices.ContainsFunc(ofPerson[who], letsBack) {
 				bars = append(bars, bar{r, who})
@@ -191,9 +191,9 @@ func (e Editor) staffedHouses(all Series, known *record.Record, people []identit
 				continue
 			}
 			gone := slices.Concat(people, all.ownersOf(house))
-			isMember := func(n entry) bool { return sameHouse(n.Team, house) && !slices.Contains(gone, n.ID) }
+			isMember := func(n entry) bool { return series.SameHouse(n.Team, house) && !slices.Contains(gone, n.ID) }
 			// The leaver may be the one who has that link.
-			isUnusedLink := func(n entry) bool { return sameHouse(n.Link, house) && n.Owner == identity.ID{} }
+			isUnusedLink := func(n entry) bool { return series.SameHouse(n.Link, house) && n.Owner == identity.ID{} }
 			if slices.ContainsFunc(later, isMember) && !slices.ContainsFunc(every, isUnusedLink) {
 				houses = append(houses, house)
 			}
@@ -229,7 +229,7 @@ func (e Editor) isYetToBar(known *record.Record, line record.Recipient) bool {
 func (all Series) ownersOf(house string) (owners []identity.ID) {
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			if !sameHouse(line.Link, house) || line.Owner == (identity.ID{}) {
+			if !series.SameHouse(line.Link, house) || line.Owner == (identity.ID{}) {
 				continue
 			} else if _, named := version.Line(line.Owner); !named {
 				owners = append(owners, line.Owner)
@@ -261,11 +261,8 @@ func (b bar) withTeam(name string) bool {
 	return b.Team == name && b.ID == b.person && !b.in.RevokedAlone(b.ID) && !slices.ContainsFunc(b.in.Recipients, outlasts)
 }
 
-// sameHouse compares the names of links and teams. An empty name is that of no house.
-func sameHouse(a, b string) bool { return a != "" && strings.EqualFold(a, b) }
-
 func hasHouse(names []string, name string) bool {
-	return slices.ContainsFunc(names, func(other string) bool { return sameHouse(name, other) })
+	return slices.ContainsFunc(names, func(other string) bool { return series.SameHouse(name, other) })
 }
 
 // within returns the addressees in a who are among the people in barred.To, or belong to a house in barred.Links.

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/series"
 	"baton/internal/remote/chain"
 )
 
@@ -124,12 +125,12 @@ func (all Series) pagesOf(houses []string) pages {
 	last := map[string]record.Recipient{}
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			last[spelling(line.Link)] = line
+			last[series.HouseKey(line.Link)] = line
 		}
 	}
 	inherited := pages{}
 	for _, house := range houses {
-		if line := last[spelling(house)]; line.Page != "" && !line.Revoked {
+		if line := last[series.HouseKey(house)]; line.Page != "" && !line.Revoked {
 			inherited[house] = line.Page
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 )
 
 // noteRevocations reads the revocations that Again overrides. It runs before the scan, which may take minutes.
@@ -82,7 +83,7 @@ func addedDespite(line record.Recipient, bars []bar) bool {
 	return line.AddedBy != identity.ID{} && !slices.ContainsFunc(bars, func(b bar) bool {
 		against := b.person == line.Signer()
 		if b.person == (identity.ID{}) {
-			against = sameHouse(b.house(), entry{Recipient: line}.house())
+			against = series.SameHouse(b.house(), entry{Recipient: line}.house())
 		}
 		return against && !line.Added().After(b.LastRevoked())
 	})

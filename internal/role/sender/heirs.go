@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 	"baton/internal/system/progress"
 )
 
@@ -152,7 +153,7 @@ func (s *send) strictestTerms(replaced *record.Record, all Series, houses []stri
 	for _, version := range all {
 		for _, line := range version.Recipients {
 			if hasHouse(houses, line.Link) {
-				last[spelling(line.Link)] = entry{line, version}
+				last[series.HouseKey(line.Link)] = entry{line, version}
 			}
 			if version == replaced && line.Link != "" && !line.Revoked && line.Owner == (identity.ID{}) {
 				terms = terms.and(s.editor().termsOf(entry{line, version}))

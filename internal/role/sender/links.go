@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/series"
 	"baton/internal/remote/follow"
 )
 
@@ -155,8 +156,10 @@ func (e Editor) LastTerms(ctx context.Context, id delivery.ID, name string) (ter
 	}
 	all, err := e.Series(ctx, known)
 	for _, version := range all[:slices.Index(all, known)+1] {
-		for _, line := range linksOf(version, name) {
-			terms = e.termsOf(entry{line, version})
+		for _, line := range version.Recipients {
+			if series.SameHouse(line.Link, name) {
+				terms = e.termsOf(entry{line, version})
+			}
 		}
 	}
 	return terms, err

@@ -114,6 +114,8 @@ func (s *send) checkNew(ctx context.Context) error {
 		return err
 	} else if err := s.checkRevoked(ctx); err != nil {
 		return err
+	} else if err := s.compareFiles(); err != nil {
+		return err
 	}
 	return s.choosePages(ctx)
 }

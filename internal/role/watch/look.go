@@ -42,6 +42,7 @@ func (w *watch) look(ctx context.Context) error {
 	if w.past == nil && err == nil {
 		err = w.notePast(statuses)
 	}
+	var read []*entry
 	for _, s := range statuses {
 		if w.past == nil && closed(s) && !w.told(s, Arrived) { // it may belong to the past
 			continue
@@ -50,9 +51,11 @@ func (w *watch) look(ctx context.Context) error {
 			w.entries[s.Delivery] = &entry{}
 		}
 		if e := w.entries[s.Delivery]; e != w.fetching {
-			e.status = s
-			err = errors.Join(err, w.judge(ctx, e, w.trusts(trusted, s)))
+			e.status, read = s, append(read, e)
 		}
+	}
+	for _, e := range read { // each may depend on its later versions
+		err = errors.Join(err, w.judge(ctx, e, w.trusts(trusted, e.status)))
 	}
 	return err
 }
@@ -94,6 +97,8 @@ func (w *watch) judge(ctx context.Context, e *entry, trusted bool) error {
 		e.settled = true
 	case s.Mine == "" || s.HandedOff.IsZero() || w.past.excuses(s) && !arrived:
 		e.settled = over(s) || s.MyStanding == record.Complete
+	case trusted && w.overtaken(s):
+		return w.end(ctx, e)
 	case !over(s) && s.MyStanding != record.Revoked && trusted:
 		err := w.tell(s, Event{}, Arrived)
 		e.wanted = err == nil
@@ -110,6 +115,44 @@ func (w *watch) judge(ctx context.Context, e *entry, trusted bool) error {
 	return nil
 }
 
+// overtaken reports whether the watch has received a later version of s. A hook that got s now would end with the wrong files.
+func (w *watch) overtaken(s account.Status) bool {
+	for next, hops := s.ReplacedBy, len(w.entries); next != (delivery.ID{}) && hops >= 0; hops-- {
+		if w.History(next).Has(Received) {
+			return true
+		} else if e := w.entries[next]; e != nil && e.status.Replaced() {
+			next = e.status.ReplacedBy
+		} else {
+			next = w.replacerOf(next)
+		}
+	}
+	return false
+}
+
+// replacerOf returns a version that says that it replaces id, or zero. The user may not be named in id itself.
+func (w *watch) replacerOf(id delivery.ID) (later delivery.ID) {
+	for _, e := range w.entries {
+		if e.status.Replaces == id && (later == delivery.ID{} || w.told(e.status, Received)) {
+			later = e.status.Delivery
+		}
+	}
+	return later
+}
+
+// endOvertaken ends the deliveries that wait although a later version has been received.
+func (w *watch) endOvertaken(ctx context.Context, received account.Status) {
+	for _, e := range w.entries {
+		if e.status.Delivery == received.Replaces && e.status.From == received.From { // its mark may have come since the look
+			e.status.ReplacedBy = received.Delivery
+		}
+		if e.wanted && w.overtaken(e.status) {
+			if err := w.end(ctx, e); err != nil {
+				w.note(ctx, err)
+			}
+		}
+	}
+}
+
 // mayBeHere reports whether a kill may have come between the receipt and the event.
 func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 	if _, news := w.news(s, Event{}, Ended); s.MyStanding != record.Complete || !news {
@@ -122,8 +165,10 @@ func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 // end reports why a delivery will not be received, and deletes its partial data once it is over, or at once in a
 // bucket. A revoked user may be named again, so the delivery's own end is a separate event.
 func (w *watch) end(ctx context.Context, e *entry) error {
-	s, event := e.status, Event{}
+	s, event, overtaken := e.status, Event{}, w.overtaken(e.status)
 	switch {
+	case overtaken && !closed(s):
+		event.Err = fault.NotFound.Errorf("a later version has been received first")
 	case s.MyStanding == record.Revoked:
 		event.Err, event.Turn = fault.NotFound.Errorf("the sender has revoked it"), "revoked"
 	case s.MyStanding == record.Complete:
@@ -142,17 +187,17 @@ func (w *watch) end(ctx context.Context, e *entry) error {
 	if err := w.tell(s, event, Ended); err != nil {
 		return err
 	}
-	if news && !takenBack(s) { // what the sender has taken back is not missed
+	if news && !takenBack(s) && !overtaken { // what the sender has taken back is not missed
 		e.missed = event.Err
 	}
-	e.settled = over(s)
+	e.settled = over(s) || overtaken
 	return nil
 }
 
 // remains returns the package of a delivery that has ended, if it had got its final name by then.
 func (w *watch) remains(ctx context.Context, s account.Status) string {
 	path, err := w.Folder.find(ctx, s, w.label(s.Delivery), w.Name(s.Delivery), func(place string) (err error) {
-		if over(s) || w.Folder.inBucket() { // parts are billed
+		if over(s) || w.overtaken(s) || w.Folder.inBucket() { // parts are billed
 			err = w.Discard(s.Delivery, place)
 		}
 		for _, line := range recipient.Leftovers(w.Account.Home, s.Delivery) {

@@ -9,14 +9,26 @@ import (
 	"strings"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/printable"
 )
 
 // urlScheme matches the start of a URL, such as s3://.
 var urlScheme = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*)://`)
 
-// RefuseURL fails for a URL that was given as a path. The system would read s3://bucket as a
+// RefuseURL fails for a URL that was given as a path, and for the near misses s3:bucket and ~/in unless such a
+// folder is there. The system would read s3://bucket as a
 // local folder called "s3:". The error repeats only the scheme, since the rest may hold a password.
 func RefuseURL(path string) error {
+	first, _, _ := strings.Cut(filepath.ToSlash(path), "/")
+	if _, err := os.Lstat(first); err != nil && !urlScheme.MatchString(path) {
+		if strings.HasPrefix(strings.ToLower(first), "s3:") {
+			return fault.WithHint(fault.Usage.Errorf("there is no folder %s, and that is no bucket's address", printable.Text(first)),
+				"write a bucket as s3://BUCKET/PREFIX, or begin a folder of that name with ./")
+		} else if first == "~" {
+			return fault.WithHint(fault.Usage.Errorf("the shell has not expanded the ~ in %s", printable.Text(path)),
+				"write the whole path, or put a space and no quotes before the ~")
+		}
+	}
 	match := urlScheme.FindStringSubmatch(path)
 	if match == nil || filepath.VolumeName(path) != "" { // on Windows, C://in is on a drive
 		return nil

@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -18,5 +19,17 @@ func TestAURLIsNoPath(t *testing.T) {
 		if got, err := disk.ResolveParents(path); got != path || err != nil {
 			t.Errorf("%s became %s, %v", path, got, err)
 		}
+	}
+}
+
+func TestANearMissOfABucketOrOfHomeMakesNoFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for path, refused := range map[string]bool{"s3:ingest/in": true, "S3:/ingest": true, "~/in": true, "~": true, "./s3:ingest": false, "~in": false, "in/~": false} {
+		if err := disk.RefuseURL(path); (err != nil) != refused {
+			t.Errorf("%q gives %v", path, err)
+		}
+	}
+	if err := os.Mkdir("~", 0o755); err != nil || disk.RefuseURL("~/in") != nil {
+		t.Errorf("a folder that is there is refused, or %v", err)
 	}
 }

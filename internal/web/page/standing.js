@@ -28,13 +28,14 @@ function safety(d, verdict, upload) {
 
 function waiting(d, upload) {
   if (d.standing === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
-  if (d.replaced_by) return "Nobody: a later version has replaced it.";
+  const isAwaited = d.replaced_by ? (r) => r.still_awaited : isPending;
+  if (d.replaced_by && !d.recipients.some(isAwaited)) return "Nobody: a later version has replaced it.";
   if (!manages(d)) {
     if (d.my_standing === "complete") return "Nothing from you: you have signed.";
     if (!isHeld(d)) return "Nothing from you.";
     return d.team_signed ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
   }
-  const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
+  const pending = d.recipients.filter(isAwaited), names = h("bdi", some(pending.map(called), undefined, 5));
   const unused = pending.filter((r) => r.link && !r.owner && !r.lapsed).length, lapsed = pending.filter((r) => r.lapsed).length;
   if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : d.recipients.length > 0 ? "Nobody: all are revoked." : "Nobody is named.";
   if (!isOpen(d)) return ["Nobody any more. ", names, " did not sign."];

@@ -1,0 +1,45 @@
+package recipient
+
+// This file guards against the slips that a package's other versions invite.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+)
+
+// successorTime bounds the look at a later version, without which a receive can go on.
+const successorTime = 3 * time.Second
+
+func (s *session) warnIfReplaced(ctx context.Context) {
+	rec := s.wholeRecord()
+	if !rec.Replaced() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorTime)
+	defer cancel()
+	text := fmt.Sprintf("the sender has replaced delivery %s by a later version, %s", s.Delivery.Short(), rec.ReplacedBy.Short())
+	if later, err := s.Records.Read(ctx, rec.ReplacedBy); err == nil && later.Cancelled && !later.Replaced() {
+		text += ", and has since cancelled that one"
+	}
+	s.Progress.Warn(text)
+}
+
+// refuseOwnFolder refuses an update into the earlier version's folder itself, whose files would stay as they are.
+func (r *reception) refuseOwnFolder() error {
+	out, _ := filepath.Abs(r.Out) // if that fails, so does the receive
+	has := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(out, name))
+		return err == nil
+	}
+	if !r.Consent.ReplacesAny() || !r.pkg.listing.MayBeIn(filepath.Base(out), has) {
+		return nil
+	}
+	return fault.WithHint(fault.Usage.Errorf("%s is the package's own folder, so this would put a second copy inside it and update nothing", printable.Text(out)),
+		"choose the folder that it is in: "+printable.Text(filepath.Dir(out)))
+}

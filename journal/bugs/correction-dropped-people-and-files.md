@@ -1,0 +1,16 @@
+# A correction silently dropped people, or nearly all files
+- Rows: A11 of the list at bb3da490
+- Scripts: none; `correction-for-one-more-house-drops-the-rest` and `correction-cuts-the-master-unseen` showed it
+- Tests: TestWhomACorrectionLeavesOutIsNamedAndStillAwaited, TestACorrectionThatLacksMostFilesAsksFirst, TestCompareFindsTheFilesThatOnlyOneVersionHas
+- State: mended
+- Cost: a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more
+
+A model found both. `send --replaces ID --to-link "New house"` went to that house alone, and the others left `sent --unsigned`. A folder with only the mended frame cut the 49 others, and no line said so.
+
+**Cause.** A send looked at the earlier recipients only when it inherited them, and at the earlier files only to weigh bytes. The page had a comparison of files of its own.
+
+**Fix.** `sender/difference.go` names whom a version leaves out and which files it removes and adds, for the command, `--dry-run`, the page and the Go package. The page's own comparison is gone. `listing.Compare` walks both listings in step, so it needs no map of two million paths. [Those who are left out stay awaited](versions-overlooked-each-other.md).
+
+**What counts as most.** The first draft counted the paths that are gone. That refuses the two commonest corrections: frames that are renumbered, and `cut_v1.mov` that becomes `cut_v2.mov`. Matching removed files to added ones by size spares the first, but not the second. So added files and bytes count against the removed ones. A wrong folder of the same size therefore passes, with its differences listed.
+
+`autosend` makes its own comparison and asks for a consent, so it skips this one.
