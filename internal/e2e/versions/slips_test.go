@@ -92,3 +92,9 @@ func TestAnUnquotedPatternSendsNothing(t *testing.T) {
 		ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--to", "bob", "--name", "Job", "--exclude", "budget.xlsx", fees), 2, "fees.xlsx", "in quotes")
 	})
 }
+
+func TestASecondHookOfOneKindIsRefused(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		ct.Fails(s, s.alice.Run(s.Context(), "watch", "--sent", "--once", "--exec", "true", "--exec", "false"), 2, "only once")
+	})
+}

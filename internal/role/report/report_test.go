@@ -65,3 +65,21 @@ func TestOnlyOneOfTwoCorrectionsWithOneNumberIsThisOne(t *testing.T) {
 		t.Errorf("%v\n%s", err, page)
 	}
 }
+
+func TestATableThatAUserHasAddedToIsNoLongerAReport(t *testing.T) {
+	data, err := sample("Reel").CSV()
+	table := string(data)
+	if err != nil || !Wrote([]byte(tableStart+"\r\n")) {
+		t.Fatal("the first release's table is not known:", err)
+	}
+	header, _, _ := strings.Cut(table, "\r\n")
+	for name, edited := range map[string]string{
+		"a column":         strings.ReplaceAll(table, "\r\n", ",notes\r\n"),
+		"a cell":           strings.TrimSpace(table) + ",call them\r\n",
+		"another delivery": table + "other" + strings.Repeat(",", strings.Count(header, ",")) + "\r\n",
+	} {
+		if Wrote([]byte(edited)) {
+			t.Errorf("a table with %s would be overwritten", name)
+		}
+	}
+}

@@ -3,9 +3,11 @@ package report
 import (
 	"bytes"
 	"cmp"
+	"encoding/csv"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"baton/internal/core/fault"
@@ -42,12 +44,25 @@ func checkPlace(path string, overwrite bool) error {
 			return false
 		}
 		defer file.Close()
-		start, _ := io.ReadAll(io.LimitReader(file, 1<<10))
+		start, _ := io.ReadAll(io.LimitReader(file, maxTableBytes))
 		return Wrote(start)
 	})
 }
 
-// Wrote reports whether a file that begins with start is a report's page or table.
+// maxTableBytes is more than the table of a delivery with the most recipients.
+const maxTableBytes = 16 << 20
+
+// Wrote reports whether a file that begins with start is a report's page, or is a report's table to which nobody has
+// added a column, a cell or another delivery's rows.
 func Wrote(start []byte) bool {
-	return bytes.HasPrefix(start, []byte(pageStart)) || bytes.HasPrefix(start, []byte(tableStart))
+	if !bytes.HasPrefix(start, []byte(tableStart)) {
+		return IsPage(start)
+	}
+	rows, err := csv.NewReader(bytes.NewReader(start)).ReadAll() // each must be as long as the first
+	if err != nil {
+		return false
+	}
+	columns := strings.Split(strings.TrimSpace(tableStart+laterColumns), ",")
+	isOwnHeader := !slices.ContainsFunc(rows[0], func(column string) bool { return !slices.Contains(columns, column) }) // earlier releases had fewer
+	return isOwnHeader && !slices.ContainsFunc(rows[1:], func(row []string) bool { return row[0] != rows[1][0] })
 }
