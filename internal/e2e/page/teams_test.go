@@ -18,7 +18,7 @@ func TestThePageRevokesATeamOnlyByItsName(t *testing.T) {
 			}
 			m.confirm("Revoke")
 			m.seeIn("tr", "Lab", "Revoked")
-			next := m.alice.Run(m.t.Context(), "send", "teams_test.go", "--replaces", id, "--to-any", "Lab=dave")
+			next := m.alice.Run(m.t.Context(), "send", u.source, "--replaces", id, "--to-any", "Lab=dave")
 			if itself {
 				ct.Fails(m.t, next, 1, "you have revoked Lab")
 			} else {
@@ -51,7 +51,7 @@ func TestAnEditRevokesATeamOnlyIfItDropsIt(t *testing.T) {
 			u.click("Send")
 			u.see("It is safe to go offline")
 			ct.Fails(t, u.network.User("bob").Run(t.Context(), "receive", id, "--out", t.TempDir()), 3, "revoked")
-			next := u.network.User("alice").Run(t.Context(), "send", "teams_test.go", "--replaces", id, "--to-any", "Lab=dave")
+			next := u.network.User("alice").Run(t.Context(), "send", u.source, "--replaces", id, "--to-any", "Lab=dave")
 			if itself {
 				ct.Fails(t, next, 1, "you have revoked Lab")
 			} else {
