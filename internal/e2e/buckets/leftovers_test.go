@@ -107,7 +107,7 @@ func TestAnUpdateEmptiesFolders(t *testing.T) {
 		s.receive(earlier)
 		s.into.Put("in/reel/shared/mine", []byte{5})
 		ct.Check(s, errors.Join(os.RemoveAll(top), os.Rename(s.folderOf(files{"kept": {1}, "flat/": nil, "deep/": nil, "shared/": nil}), top)))
-		id := ct.Must(s.alice.Send(s.Context(), top, "bob", "--replaces", earlier))(s).Delivery
+		id := ct.Must(s.alice.Send(s.Context(), top, "bob", "--replaces", earlier, "--again"))(s).Delivery
 
 		got := s.update(id)
 		s.wantState(id, "complete")

@@ -121,7 +121,7 @@ func TestARemovedDeputysRevocationBesideAnUnfinishedCorrection(t *testing.T) {
 		hasNorth := func(d baton.Status) bool {
 			return slices.ContainsFunc(d.Recipients, func(r baton.Recipient) bool { return r.Name == "North" && !r.Revoked })
 		}
-		path, _ := ct.Package(t, 0, 4e6, 2)
+		path, _ := ct.Package(t, 3, 4e6, 2)
 		sending := s.alice.Start(t.Context(), "send", path, "--replaces", first, "--limit", "20kB")
 		ct.Eventually(t, time.Minute, func() error {
 			latest := last[baton.Status](t, s.alice, "sent")

@@ -29,7 +29,7 @@ func TestAnUpdateSaysWhatChangedAndNeedsConsent(t *testing.T) {
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out, "--overwrite"), 5, "030b.dpx", "may be your own")
 		ct.Check(s, os.Remove(own))
 		got := s.receive(s.bob, v2.id, out, "--overwrite").Changes
-		equal(s, "changes", fmt.Sprint(*got), fmt.Sprint(baton.Changes{Since: v1.Delivery, Added: []string{"030b.dpx"}, Changed: []string{frame(5)}, Removed: []string{frame(20), "old/take.wav"}}))
+		equal(s, "changes", fmt.Sprint(*got), fmt.Sprint(baton.Changes{Since: v1.Delivery, Added: []string{"030b.dpx"}, Changed: []string{frame(5)}, Removed: []string{frame(20), "old/take.wav"}, InFolder: true}))
 	})
 }
 
