@@ -3,9 +3,12 @@
 import collections, csv, io, json, os, re, sys
 
 from members import MemberRules
+from moved import MovedRules
 from newer import EDITS, NEVER, RECEIPT_LIFE, SLACK, NewerRules, fewest, result, when
 from outside import BrowserRules
+from strained import StrainRules
 from unattended import UnattendedRules
+from volunteers import SHORTAGE, VolunteerRules
 
 VIEWS, KEEPERS_LAG = ("status", "delivery", "proof", "report"), 120
 
@@ -44,14 +47,15 @@ class Delivery:
         return [op for op in self.ops if op["cmd"] == cmd]
 
 
-class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
+class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules, StrainRules, MovedRules, VolunteerRules):
     def __init__(self, entries):
         self.broken, self.checked, self.places = [], collections.Counter(), collections.defaultdict(list)
-        self.by = collections.defaultdict(list)
+        self.by, self.entries = collections.defaultdict(list), entries
         for entry in entries:
             self.by[entry["kind"]].append(entry)
         self.setup, self.ops = self.by["setup"][0], sorted(self.by["op"], key=lambda op: op["t0"])
         self.users, self.scale = self.setup["users"], self.setup["options"]["scale"]
+        self.users = self.users | {new["id"]: new["user"] for new in self.by["invited"]}
         self.setup["regions"].update({new["node"]: new["region"] for new in self.by["joined"]})
         self.stories = {s["story"]: s for s in self.by["story"]}
         self.settled = self.by["settled"][0]["t"] if self.by["settled"] else NEVER
@@ -102,7 +106,8 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
             self.need("O11 a change of epoch ends", False, None, f"{entry['args']} {entry['err']}")
         for entry in self.by["end"]:
             self.need("BR5/A1 no plaintext on nodes' disks", not entry["leaks"], None, entry["leaks"])
-            self.need("C3 no relay says that a copy made way", not entry.get("made_way"), None, entry.get("made_way"))
+            if self.short_since == NEVER:
+                self.need("C3 no relay says that a copy made way", not entry.get("ways"), None, entry.get("ways"))
         known = {id: d for id, d in self.all.items() if d.story and self.sends[d.story["story"]]}
         for id, d in known.items():
             d.id, d.first = id, self.sends[d.story["story"]][0]
@@ -113,7 +118,7 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
             self.command(op)
         for d in known.values():
             for rule in (self.states, self.order, self.registers, self.releases, self.terms, self.copies, self.receipts, self.listings, self.told,
-                         self.due_release, self.leases, self.versions, self.inheritance, self.loans, self.room, self.removals, self.deputies, self.links, self.browsers, self.logs):
+                         self.due_release, self.leases, self.versions, self.inheritance, self.loans, self.room, self.regions, self.removals, self.deputies, self.links, self.browsers, self.logs):
                 rule(d)
         self.deputations()
         self.withdrawals()
@@ -123,6 +128,9 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
         self.proofs()
         self.watches()
         self.chores()
+        self.strains()
+        self.moves()
+        self.limits()
         return self
 
     def command(self, op):
@@ -159,10 +167,11 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
             self.need("U5 faults give no error", re.search(expected, op["err"]) or cmd == "watch", op, op["err"][-300:])
         if rc == 75 and "--timeout" not in op["args"] and cmd in ("send", "receive") + EDITS:
             self.need("U3 commands that change something wait", cmd in EDITS and re.search("is not changed|may yet take effect", op["err"]), op, op["err"][-300:])
-        if cmd == "send" and rc == 0 and self.stories[op["story"]]["bytes"] < 10**7:
+        no_room = cmd == "send" and story.get("plot") == "rush" and self.may_lack_room(op)
+        if cmd == "send" and rc == 0 and self.stories[op["story"]]["bytes"] < 10**7 and not no_room:
             quiet = max([op["t0"]] + [end for _, end in op["pauses"]] + [f["t1"] for f in self.by["fault"] if f["t0"] < op["t1"] and f["fault"] != "blink"])
             self.need("U5 a small send ends soon after the last fault", op["t1"] < quiet + 45, op, f"{op['t1'] - quiet:.0f} s")
-        if cmd == "send" and rc == 75:
+        if cmd == "send" and rc == 75 and not no_room:
             self.need("U5 a send waits only for a fault", self.away(op["t1"] - 1, op["t1"] - 0.5, None) or op["pauses"], op, op["err"][-300:])
         if cmd in ("status", "sent", "inbox", "proof", "custody", "log") and not op["pauses"] and not {"--wait", "--timeout"} & set(op["args"]):
             self.need("U4 queries end in 15 s", op["t1"] - op["t0"] < 17, op, f"{op['t1'] - op['t0']:.0f} s")
@@ -275,8 +284,10 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
         for op in d.ops:
             if "is past its expiry" in op["err"]:
                 self.need("C13 expired only after its term", self.may_expire(d, op["t1"]), op, op["err"][-200:])
-            if "may yet be ended by a cancel" in op["err"]:
-                self.need("C14 cancelled only by a cancel", self.may_be_cancelled(d, op["t1"]), op, op["err"][-200:])
+            for before in re.findall("(.*)may yet be ended by a cancel", op["err"]):  # a rerun names the earlier delivery
+                named = (re.findall("[0-9a-f]{12}", before) or [d.id])[-1]
+                about = [o for id, o in self.all.items() if id.startswith(named) and o.story and o.story["sender"] == d.story["sender"]]
+                self.need("C14 cancelled only by a cancel", any(self.may_be_cancelled(o, op["t1"]) for o in about), op, op["err"][-200:])
             if "--wait" in op["args"] and op["rc"] in (1, 3):
                 self.need("U9 wait fails only if it ended", self.may_expire(d, op["t1"]) or self.may_be_cancelled(d, op["t1"]), op, op["err"][-200:])
             if "--wait" in op["args"]:
@@ -376,14 +387,16 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
             self.need("C14 released lots are deleted", not d.disk[-1][1], None, f"{d.id[:12]} {d.disk[-1][1]}")
 
     def room(self, d):
-        """Every network here has room for all copies, so a relay gives up none that its lot needs."""
+        """A relay gives up no copy that its lot needs, and after 12 hours of shortage none of its first two."""
         cheats = {f"relay-{i}" for i, _ in enumerate(filter(None, self.setup["options"]["cheats"].split(",")))}
         for (_, was), (t, now) in zip(d.disk, d.disk[1:]):
             if t > d.sent["t1"] and not d.ruin and not self.may_release(d, t):
-                wiped = {f["node"] for f in self.by["fault"] if f["fault"] in ("old", "empty", "drain", "retire") and f["t0"] < t < f["t1"] + 2 * SLACK}
+                wiped = {f["node"] for f in self.by["fault"] if f["fault"] in ("old", "empty", "drain", "retire", "leave", "vanish") and f["t0"] < t < f["t1"] + 2 * SLACK}
+                wiped |= {node for cut in self.by["power cut"] if cut["t0"] < t <= cut["sampled"] for node in cut["nodes"]}  # C2 judges the cut itself, and this rule the restart
                 lost = [(relay, lot) for relay in was.keys() - wiped - cheats for lot in range(d.lots) if (was[relay] & ~now.get(relay, 0)) >> lot & 1]
-                short = [(relay, lot) for relay, lot in lost if sum(mask >> lot & 1 for mask in now.values()) < d.story["terms"]["copies"]]
-                self.need("C3 no copy makes way on a network with room", not short, None, f"{d.id[:12]} {short} at {t:.1f}")
+                scarce = t > self.short_since + SHORTAGE / self.scale
+                short = [(relay, lot) for relay, lot in lost if sum(mask >> lot & 1 for mask in now.values()) < min(d.story["terms"]["copies"], 2 if scarce else NEVER)]
+                self.need("C3/SN4 a long shortage takes none of a lot's first two copies" if scarce else "C3 no copy makes way on a network with room", not short, None, f"{d.id[:12]} {short} at {t:.1f}")
 
     def terms(self, d):
         """The times that a view shows are those that were asked for, and the data stays until then."""
@@ -427,8 +440,12 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
                 others = min(sum(m >> lot & 1 for r, m in held.items() if r != entry["node"]) for lot in range(d.lots) if mask >> lot & 1)
                 self.need("O3 a drain ends with k other copies", others >= d.story["terms"]["copies"], None, f"{d.id[:12]} {entry['node']} leaves {others}")
 
-    def away(self, t0, t1, kinds=("kill", "term", "pause", "cut", "absence")):
+    def away(self, t0, t1, kinds=("kill", "term", "pause", "cut", "absence", "power")):
         return {f["node"] for f in self.by["fault"] if (not kinds or f["fault"] in kinds) and f["t0"] + 0.3 < t0 and t1 < f["t1"] - 0.3}
+
+    def off_the_network(self, d, op):
+        """Reports whether so many holders of d, or of its lender, had left the roster that `lost` may be true."""
+        return any(self.may_seem_lost(id, op["t0"] - KEEPERS_LAG / self.scale, op["t1"]) for id in (d.id, (result(d.sent) or {}).get("borrows_from")) if id)
 
     def copies(self, d):
         k, allowed = d.story["terms"]["copies"], d.story["terms"]["regions"]
@@ -452,14 +469,14 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
                 escaped = any(o["cmd"] == "receive" and result(o) and not any(s["cmd"] == "send" and op["t0"] < s["t0"] < o["t1"] for s in d.ops) for o in d.ops)
                 if op.get("ruined") and not escaped:  # a copy that was under way can outlive the ruin
                     self.need("C8 a loss is reported", r["verdict"] in ("lost", "unknown"), op, r["verdict"])
-                self.need("C7 lost only if lost", r["verdict"] != "lost" or d.ruin, op, json.dumps({f: r[f] for f in ("lots", "lost_lots", "silent_holders")}))
+                self.need("C7 lost only if lost", r["verdict"] != "lost" or d.ruin or self.off_the_network(d, op), op, json.dumps({f: r[f] for f in ("lots", "lost_lots", "silent_holders")}))
         for v in d.views:
             if v.s.get("custody") == "safe" and not d.ruin and d.held(v.t1 + SLACK, v.t1 + SLACK):
                 self.need("C8 safe is no better than the disks", fewest(d.held(v.t0 - KEEPERS_LAG / self.scale - 5, v.t1 + SLACK), d.lots) >= k, v.op, d.id[:12])
             if v.s.get("custody") and v.op.get("final") and not d.ruin and not self.may_release(d, v.t1 + 5) and self.scale >= 10:
                 self.need("C6/C4 safe again after the faults", v.s["custody"] == "safe", v.op, f"{d.id[:12]} {v.s['custody']}")
             if v.s.get("custody"):
-                self.need("C7 lost only if lost", v.s["custody"] != "lost" or d.ruin, v.op, d.id[:12])
+                self.need("C7 lost only if lost", v.s["custody"] != "lost" or d.ruin or self.off_the_network(d, v.op), v.op, d.id[:12])
         if self.settled < NEVER and self.scale >= 10 and d.sent["t1"] < NEVER and not d.ruin and (held := d.held(self.settled + 0.1, self.settled + 0.1)) and not self.may_release(d, self.settled):
             self.need("C4 lost copies are remade", fewest(d.held(self.settled, NEVER), d.lots) >= k, None, f"{d.id[:12]} has {fewest(held, d.lots)} of {k}")
 
@@ -473,7 +490,7 @@ class Checker(NewerRules, MemberRules, BrowserRules, UnattendedRules):
             if op.get("before"):
                 got = self.update(d, op)
             elif op.get("bucket"):  # objects appear one by one
-                self.need("BU1 a key has only the sender's bytes", (got or {}).items() <= want.items(), op, got)
+                self.need("BU4/BU5 a key has only the sender's bytes", (got or {}).items() <= want.items(), op, got)
             else:
                 self.need("V2/BR3 whole or nothing", got in (None, want) or partly and got.items() <= want.items(), op, got)
             revoked = [w[2] for w in self.possible(d, who, op["t0"], op["t1"])]
@@ -625,6 +642,8 @@ def main(folders):
                                + " as a browser" * op.get("browser", False) + " with a bucket" * any(a.startswith("s3:") for a in op["args"])] += 1
             totals["clients"].update(["killed"] * ("signal" in op) + ["paused"] * len(op["pauses"]))
         totals["faults"].update(f"{f['node'].split('-')[0]} {f['fault']}" for f in checker.by["fault"])
+        totals["faults"].update("user's power cut" for _ in checker.by["user's power cut"])
+        totals["deliveries"].update("chore" for _ in {r["delivery"] for op in checker.by["chore"] for r in op["out"] if r.get("type") == "handoff" or r.get("event") == "handed_off" and r["type"] == "event"})
         totals["deliveries"].update(d.story["plot"] for d in checker.all.values() if d.story)
         for rule, text in checker.broken:
             broken[rule].append(f"{folder.rstrip('/').split('/')[-1]} {text}")

@@ -5,11 +5,15 @@ from random import choice, random as chance, uniform
 
 from cluster import BATON, CLIENT_GID, REGIONS, WALLED_GID, Cluster, History, Nemesis, together, tree
 from members import Withdrawal
+from moved import BucketUpdate, Renamed
 from outside import Bucket
+from strain import Disaster, Job, Queue, Update, compare_with_fresh
 from unattended import USERS, Dailies, Healing
+from volunteers import made_way
 
 SENDERS, PEOPLE, WATCHERS = ["s0", "s1", "s2"], [f"p{i}" for i in range(8)], ["w0", "w1"]
 DEPUTIES = ["d0", "p7"]  # the second is a recipient too
+LIMITED = ["q0", "q1"]  # senders with --quota
 KILLED = (-9, -2, -15, 130)
 MARK = b"PLAINTEXT-MARK-7f3a"  # in every file, name and title, and so on no node's disk
 LAG_PORT = 9000  # in the rig's own network namespace
@@ -22,12 +26,19 @@ class Driver:
     def __init__(self, options):
         self.o, self.root = options, os.path.abspath(options.out) + "/work"
         os.makedirs(self.root)
+        if options.memory:  # so that other programs' writes stall nothing
+            subprocess.run(["mount", "-t", "tmpfs", "work", self.root], check=True)
         self.history, self.stop, self.numbers = History(options.out + "/history.jsonl"), threading.Event(), itertools.count()
+        self.ended = threading.Event()
         self.hook = self.root + "/hook"
         with open(self.hook, "w") as hook:
             hook.write('#!/bin/sh\nprintf "%s\\t%s\\n" "$(date +%s.%N)" "$(cat)" >> "$HOOK_LOG"\n')
         os.chmod(self.hook, 0o755)
         self.c = Cluster(self.root, options, SENDERS + PEOPLE + WATCHERS + ["d0", "stranger"] + USERS, self.history)
+        for user in LIMITED * bool(options.quota):
+            self.c.member(user, "--quota", f"{options.quota}MB")
+        self.nemesis = Nemesis(self.c, self.stop, options.faults.split(","), options.rest)
+        together(*[lambda i=i: self.nemesis.settle(self.nemesis.join(choice(REGIONS), f"volunteer-{i % 2}")) for i in range(options.twins)])
         self.stories, self.bucket = [], options.buckets and Bucket(self.root)
         self.lag = subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/lag.py", str(LAG_PORT)])
 
@@ -47,8 +58,12 @@ class Driver:
             op["lagged"], span, env = True, span + 0.6, {**(env or {}), "HTTPS_PROXY": f"http://127.0.0.1:{LAG_PORT}"}
         program = self.c.users_program
         op["old"] = program != BATON
-        process = subprocess.Popen([*([os.environ["BATONLAB"], "as-browser"] if facts.get("browser") else [program]), *args, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace",
-                                   group=group, env={**os.environ, "BATON_HOME": home, "GOMAXPROCS": "2", **(env or {})})
+        machine = self.c.machines.get(user)
+        with machine.lock if machine else threading.Lock():
+            process = subprocess.Popen([*self.c.clocks.get(user, []), *([os.environ["BATONLAB"], "as-browser"] if facts.get("browser") else [program]), *args, "--json"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace",
+                                       group=group, env={**os.environ, "BATON_HOME": home, "GOMAXPROCS": "2", **(env or {})})
+            if machine:
+                machine.running[process] = op
         ended = threading.Event()
 
         def hurt():
@@ -56,6 +71,8 @@ class Driver:
                 while not until() and not ended.wait(poll):
                     pass
             elif ended.wait(uniform(0.01, span)):
+                return
+            if ended.is_set() and op.get("power"):
                 return
             if until or chance() < 0.5:
                 op["signal"] = how = int(choice([signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM]))
@@ -81,6 +98,10 @@ class Driver:
         op.update(t1=time.time(), rc=process.returncode, err=err[-1500:], out=[])
         ended.set()
         harming.join()
+        if machine:
+            del machine.running[process]
+            if op.get("power") and op["rc"] == -9:
+                op["signal"] = 9
         for line in out.splitlines():
             try:
                 op["out"].append(json.loads(line))
@@ -114,9 +135,17 @@ class Driver:
             except Exception:
                 traceback.print_exc()
 
+    def keep_sampling(self):
+        while not self.ended.wait(0.4):
+            self.c.sample()
+
     def list_once(self):
         user = choice(SENDERS + PEOPLE + PEOPLE)
         self.run(user, ["sent" if user in SENDERS else "inbox"], harm=0.1)
+
+    def compare(self):
+        user = choice(["s0", "s0", "p0", "p7", "d0"] if self.o.backlog else SENDERS + PEOPLE + DEPUTIES)
+        compare_with_fresh(self, user, [choice(["log", "sent" if user in SENDERS or user in DEPUTIES and chance() < 0.7 else "inbox"])])
 
     def depute(self, sender):
         """Names or removes one of sender's deputies, and then asks both of them."""
@@ -128,10 +157,19 @@ class Driver:
 
     def tell_story(self):
         plot = choice(self.o.stories.split(","))
-        {"series": Version, "rotten": Rotten, "request": Request, "loan": Loan, "withdrawal": Withdrawal, "dailies": Dailies, "heal": Healing}.get(plot, Story)(self, plot).play()
+        {"series": Version, "rotten": Rotten, "request": Request, "loan": Loan, "withdrawal": Withdrawal, "dailies": Dailies, "heal": Healing, "renamed": Renamed, "prefix": BucketUpdate,
+         "rush": Rush, "hoard": lambda driver, _: Rush(driver, "rush", late=self.o.seconds * 3), "crossed": Crossed, "job": Job, "update": Update, "queue": Queue, "disaster": Disaster}.get(plot, Story)(self, plot).play()
+
+    def age(self, i):
+        """Leaves an ended delivery in some users' lists. From 128 on, a home keeps its catalog and histories."""
+        with open(path := f"{self.root}/old-{i}", "w") as file:
+            file.write(path)
+        run = lambda *args: subprocess.run([BATON, *args, "--json"], env={**os.environ, "BATON_HOME": self.c.dir + "/users/s0"}, check=True, capture_output=True).stdout
+        run("cancel", json.loads(run("send", path, "--to", "p0,p7", "--copies", "1"))["delivery"])
 
     def main(self):
-        faults = Nemesis(self.c, self.stop, self.o.faults.split(","), self.o.rest).threads()
+        together(*[lambda first=first: [self.age(i) for i in range(first, self.o.backlog, 5)] for first in range(5)])
+        faults = self.nemesis.threads()
         if self.o.old:
             faults.append(threading.Thread(target=self.c.upgrade, args=(self.o, self.stop)))
         for thread in faults:
@@ -139,26 +177,30 @@ class Driver:
         for user in WATCHERS:  # the first look, before which nothing is owed
             self.watch(user, once=True)
         threading.Timer(self.o.seconds, self.stop.set).start()
-        together(*[lambda: self.repeat(self.tell_story)] * self.o.workers, lambda: self.repeat(self.c.sample, 0.4), lambda: self.repeat(self.list_once, 1.5),
+        threading.Thread(target=self.keep_sampling, daemon=True).start()
+        together(*[lambda: self.repeat(self.tell_story)] * self.o.workers, lambda: self.repeat(self.list_once, 1.5),
                  lambda: self.repeat(lambda: self.history.log("load", load=os.getloadavg()[0]), 5),
-                 *[lambda s=s: self.repeat(lambda: self.depute(s), 5) for s in SENDERS if self.o.deputies],
+                 *[lambda s=s: self.repeat(lambda: self.depute(s), 5) for s in SENDERS if self.o.deputies], *[lambda: self.repeat(self.compare, 1)] * self.o.fresh,
                  *[lambda u=u: self.repeat(lambda: self.watch(u)) for u in WATCHERS], lambda: [t.join() for t in faults] and self.history.log("healed"))
         time.sleep(self.o.settle)
         self.c.sample()
         self.history.log("settled")
         together(*[lambda u=u: self.watch(u, once=True) for u in WATCHERS])
-        together(*[lambda i=i: [s.finish() for s in self.stories[i::6]] for i in range(6)])
-        for user in SENDERS + PEOPLE + WATCHERS + ["stranger"]:
-            self.run(user, ["sent" if user in SENDERS else "inbox", "--timeout", "60s"], final=True)
+        for refused in False, True:  # those need the others' room
+            stories = [s for s in self.stories if (isinstance(s, Rush) and not s.id) == refused]
+            together(*[lambda i=i: [s.finish() for s in stories[i::6]] for i in range(6)])
+        for user in SENDERS + LIMITED * bool(self.o.quota) + PEOPLE + WATCHERS + ["stranger"]:
+            self.run(user, ["sent" if user in SENDERS + LIMITED else "inbox", "--timeout", "60s"], final=True)
         if self.o.linger:  # until the last lease has run out
             time.sleep(max(2700 / self.o.scale, 15) + 10)
             together(*[lambda i=i: [s.run(s.sender, ["status", s.id], final=True) for s in self.stories[i::6] if s.id] for i in range(6)])
         for user in WATCHERS:
             self.log_hooks(f"{self.root}/{user}.hooks", user=user)
         time.sleep(5)
+        self.ended.set()
         self.c.sample()
-        leaks = subprocess.run(["grep", "-rlF", MARK.decode(), *[n.dir for n in self.c.nodes]], capture_output=True, text=True).stdout
-        self.history.log("end", leaks=leaks.split(), made_way=[r.name for r in self.c.relays if "made way" in open(r.dir + "/node.log", errors="replace").read()])
+        leaks = subprocess.run(["grep", "-rlF", MARK.decode(), *[path for n in self.c.nodes for path in (n.dir, n.logfile)]], capture_output=True, text=True).stdout
+        self.history.log("end", leaks=leaks.split(), ways=[way for relay in self.c.relays + self.c.gone for way in made_way(relay)])
 
 
 class Story:
@@ -187,7 +229,7 @@ class Story:
         return {"locked": locked, "lapse": lapse}, ["--link-passphrase"] * locked + ["--link-expires", f"{lapse}s"] * bool(lapse)
 
     def prepare(self, driver, plot):
-        size = {"big": choice([30, 80, 200, 700]) * 10**6, "early": 10**6, "halt": 2 * 10**6, "brief": 10**6, "lease": 3 * 10**6, "park": choice([10**4, 10**6, 3 * 10**6]), "split": 100, "contest": 100, "huge": 1150 * 10**6, "ruin": choice([10**4, 10**6, 8 * 10**6])}.get(plot) or choice([100, 10**4, 10**5, 10**5, 10**6] + [6 * 10**6] * (plot == "life"))
+        size = {"big": choice([30, 80, 200, 700]) * 10**6, "rush": choice([2, 2, 4, 7]) * 10**6, "early": 10**6, "halt": 2 * 10**6, "brief": 10**6, "lease": 3 * 10**6, "park": choice([10**4, 10**6, 3 * 10**6]), "split": 100, "contest": 100, "huge": 1150 * 10**6, "ruin": choice([10**4, 10**6, 8 * 10**6])}.get(plot) or choice([100, 10**4, 10**5, 10**5, 10**6] + [6 * 10**6] * (plot == "life"))
         size = (size if plot == "huge" else min(size, driver.o.largest * 10**6)) + 2 * self.n * (plot == "early")  # by which `sent` tells it
         self.bytes = size // 2 * 2 + 50 + 3 * len(MARK)
         self.span = 0.15 + size / 10**8
@@ -240,9 +282,9 @@ class Story:
         """Returns the sender, or someone who is, was or will be its deputy."""
         return choice(DEPUTIES) if chance() < self.d.o.deputies else self.sender
 
-    def send(self, harm, more=()):
+    def send(self, harm, more=(), **facts):
         for left in reversed(range(8)):  # the last run is never killed
-            op = self.run(self.sender, [*self.args, *more], harm=harm * bool(left), span=self.span, delivery=None, after=lambda op: self.d.c.sample() and None)
+            op = self.run(self.sender, [*self.args, *more], harm=harm * bool(left), span=self.span, delivery=None, after=lambda op: self.d.c.sample() and None, **facts)
             if op["rc"] == 0 and op["out"]:
                 return op["out"][-1]
             if op["rc"] not in (-9, -2, -15, 130):
@@ -547,15 +589,43 @@ class Story:
         self.run(self.sender, ["log", self.id], final=final)
         if chance() < 0.3:
             self.proof(self.sender, files=True)
-        if large or chance() < 0.5:
+        if large or self.plot == "rush" or chance() < 0.5:
             self.run(self.sender, ["cancel", self.id])
         shutil.rmtree(self.dir)
+
+
+class Rush(Story):
+    """A send to a network that is full, or by a user whose quota is. It gives up and tries again. Its recipients come late."""
+
+    def prepare(self, driver, plot, late=40):
+        self.sender, self.late = choice(SENDERS + LIMITED * 2 * bool(driver.o.quota)), late
+        facts = super().prepare(driver, plot)
+        self.terms["keep"] = self.terms["keep"] % 100
+        self.args[self.args.index("--keep") + 1] = f"{self.terms['keep']}s"
+        self.args.append("--progress-json")
+        return facts
+
+    def play(self):
+        while not self.d.stop.is_set():
+            if sent := self.send(0.2, ["--timeout", choice(["4s", "8s", "20s"])]):
+                self.id = sent["delivery"]
+                return threading.Thread(target=self.later).start()
+
+    def later(self):
+        if not self.d.stop.wait(uniform(0, self.late)):
+            together(*[lambda u=u: self.receive(u, harm=0.1) for u in self.people])
+            self.look(self.sender)
+
+    def finish(self):
+        if not self.id and (sent := self.send(0, last=True)):
+            self.id = sent["delivery"]
+        super().finish()
 
 
 class Version(Story):
     """One version of a package. The versions share their source folder, and each recipient's destination."""
 
-    def prepare(self, driver, plot, earlier=None):
+    def prepare(self, driver, plot, earlier=None, plain=False):
         self.earlier, self.span = earlier, 0.4
         if not earlier:
             self.shared, self.depth = f"{driver.root}/series-{self.n}", 1
@@ -568,9 +638,9 @@ class Version(Story):
             changes = {"a.bin": 2_200_000, "sub/b.txt": 50, "sub/c.bin": 1_200_000, "sub/d.bin": 300_000} | {f"sub/cut-in-{depth}": 50 for depth in (2, 3, 4)}
         else:
             self.shared, self.name, self.sender, self.terms, self.depth = earlier.shared, earlier.name, earlier.sender, earlier.terms, earlier.depth + 1
-            facts, links = {"replaces": earlier.id, "inherits": chance() < 0.7, "changes_only": chance() < 0.15}, []
+            facts, links = {"replaces": earlier.id, "inherits": plain or chance() < 0.7, "changes_only": not plain and chance() < 0.15}, []
             self.people = [] if facts["inherits"] else list({*earlier.people[:2], self.people[0]})
-            flags = ["--replaces", earlier.id] + ["--to", ",".join(self.people)] * bool(self.people) + ["--changes-only"] * facts["changes_only"] + ["--limit", "500kB"] * (chance() < 0.6)
+            flags = ["--replaces", earlier.id] + ["--to", ",".join(self.people)] * bool(self.people) + ["--changes-only"] * facts["changes_only"] + ["--limit", "500kB"] * (not plain and chance() < 0.6)
             changes = dict(random.sample([("sub/b.txt", 50), ("sub/d.bin", choice([0, 300_000])), (f"new-{self.n}", choice([10, 600_000]))], 2)) | {f"sub/cut-in-{self.depth}": 0}
         for name, length in changes.items():  # never in place, since the story's own copy is made of hard links
             if os.path.exists(path := f"{self.shared}/{self.name}/{name}"):
@@ -595,7 +665,7 @@ class Version(Story):
         else:
             before = tree(f"{out}/{self.name}")
             args = ["receive", *self.address(link), "--out", out, "--overwrite"] + ["--timeout", timeout] * bool(timeout) + ["--limit", "1500kB"] * (chance() < 0.3)
-            planned = lambda: bool(glob.glob(f"{out}/.baton-*/plan") + glob.glob(f"{out}/{self.name}/.baton-*/plan"))
+            planned = lambda: next((name for name in ("plan", "moved", "done") for folder in (out, f"{out}/{self.name}") if glob.glob(f"{folder}/.baton-*/{name}")), False)  # its three names, in turn
             kept = lambda: {name: sum for name, sum in (tree(out) or {}).items() if name.startswith("baton-old-files-")}
             aside = lambda: [sum for name, sum in (tree(out) or {}).items() if ".partial/aside/" in name]
             kept_before = kept()
@@ -690,6 +760,40 @@ class Loan(Version):
                 version.run(self.sender, ["status", version.id])
 
 
+class Crossed(Version):
+    """During a correction's upload a deputy revokes someone, and is removed, or the earlier version gets a longer term. Use it without --deputies."""
+    turns = {sender: threading.Lock() for sender in SENDERS}
+
+    def prepare(self, driver, plot):
+        facts = super().prepare(driver, plot)
+        self.args[self.args.index("--expires") + 1], self.terms["expires"] = "0s", 0
+        return facts
+
+    def play(self):
+        with self.turns[self.sender]:
+            self.d.run(self.sender, ["deputy", "add", "d0"])
+            if not (sent := self.send(0)):
+                return
+            self.id, link, extra = sent["delivery"], f"L{next(self.d.numbers)}", self.spare.pop()
+            self.note_links(sent)
+            self.run("d0", ["add", self.id, "--to-link", link], who=[link], locked=False, lapse=0)
+            self.run(self.sender, ["add", self.id, "--to", extra], who=[extra])
+            new, sent = Version(self.d, "series", earlier=self, plain=True), []
+            def cross():
+                time.sleep(uniform(0.5, 2))
+                self.run("d0", ["revoke", self.id, "--to", extra], who=[extra])
+                if chance() < 0.6:
+                    self.d.run(self.sender, ["deputy", "remove", "d0"])
+                else:
+                    self.edit(1.5, "keep")
+            together(lambda: sent.append(new.send(0, ["--limit", "150kB"])), cross)
+        if sent[0]:
+            new.id = sent[0]["delivery"]
+            new.note_links(sent[0])
+            for way in "status", "log":
+                new.run(self.sender, [way, new.id])
+
+
 class Upload(Story):
     """What one house sends by an upload link."""
 
@@ -739,7 +843,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("out")
     for name, default in dict(seconds=120, workers=5, relays=9, outbound=0, records=5, scale=10, rest=3.0, settle=15, largest=200, clients=1, reruns=0.3, lag=0.3,
-                              deputies=0.0, frail=0.0, walled=0.0, browsers=0.0, buckets=0.0, linger=0, seed=0, old="", ended=3, late=0.35, stay=0, liars="", cheats="", faults="records,outage,jitter,relays", stories="life,life,race,race,race").items():
+                              capacity=0, quota=0, churn=0.1, floor=2.2, uneven=0, fresh=0, memory=0, backlog=0, twins=0, clocks=0.0, deputies=0.0, frail=0.0, walled=0.0, browsers=0.0, buckets=0.0, linger=0, seed=0, old="", ended=3, late=0.35, stay=0, liars="", cheats="", faults="records,outage,jitter,relays", stories="life,life,race,race,race").items():
         parser.add_argument("--" + name, type=type(default), default=default, help=" ")
     options = parser.parse_args()
     if os.environ.get("RIG_INSIDE") != "1":  # all cuts stay in a network namespace of its own
@@ -756,8 +860,9 @@ def main():
             driver.bucket.server.kill()
             driver.bucket.server.wait()
         driver.c.close()
-        for node in driver.c.nodes:
-            shutil.copy(node.dir + "/node.log", f"{options.out}/{node.name}.log")
+        for node in driver.c.nodes + driver.c.gone:
+            shutil.copy(node.logfile, f"{options.out}/{node.name}.log")
+        driver.c.unmount()
         shutil.rmtree(driver.root)
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """selftest.py OUT [OUT...]: shows that the checker can fail. It plants one lie at a time in a real history, and expects a new complaint by the right rule."""
-import collections, functools, json, multiprocessing, sys
+import collections, functools, json, multiprocessing, os, re, sys
 from check import EDITS, Checker, load, result
 
 
@@ -101,13 +101,18 @@ def forged_proof(c):
     next(op for op in c.ops if op.get("spoiled", "").startswith("byte"))["rc"] = 0
 
 
+def false_warning(c):
+    d, op = next(ops(c, "send", lambda d, op: not c.may_be_cancelled(d, op["t1"])))
+    op["err"] += f"baton: warning: the earlier delivery {d.id[:12]} may yet be ended by a cancel that is still running"
+
+
 def hang(c):
     c.ops[0]["hung"] = True
 
 
 LIES = {lost_receipt: "BR4", forged_receipt: "R1", later_time: "R2 no less later: time of receipt|R10", lost_revocation: "R8", lost_term: "R8", false_unchanged: "R9",
         false_expiry: "C13", early_release: "C12", missing_copy: "BR1/S1", wrong_region: "C10", wrong_bytes: "V1", dropped: "BR6", false_loss: "C7",
-        nosy_recipient: "A4", short_list: "R2 a list", false_event: "U15", forged_proof: "R11", hang: "U5"}
+        nosy_recipient: "A4", short_list: "R2 a list", false_event: "U15", forged_proof: "R11", false_warning: "C14 cancelled only", hang: "U5"}
 
 
 
@@ -223,19 +228,19 @@ def restated(lines, ids):
 
 
 NEWER = {
-    "BU1 a key has only the sender's bytes": lambda c, op, note: op.update(tree={"a.bin": "other"}),
-    "WB1 a link opens on the sender's page, and on no other": lambda c, op, note: [link.update(link="https://other.example/#" + link["link"]) for link in result(op)["links"]],
-    "WB1 the record has the sender's page, and no other": lines_show(page="https://other.example/"),
-    "WB2 the record says whether a browser has used a link": lambda c, op, note: [line.update(browser=not line.get("browser")) for s in statuses(op) for line in s["recipients"]],
+    "BU4/BU5 a key has only the sender's bytes": lambda c, op, note: op.update(tree={"a.bin": "other"}),
+    "WB4 a link opens on the sender's page, and on no other": lambda c, op, note: [link.update(link="https://other.example/#" + link["link"]) for link in result(op)["links"]],
+    "WB4 the record has the sender's page, and no other": lines_show(page="https://other.example/"),
+    "WB6 the record says whether a browser has used a link": lambda c, op, note: [line.update(browser=not line.get("browser")) for s in statuses(op) for line in s["recipients"]],
     "LE1/LE2 a lease keeps the data, though a later download has finished": ends_with_the_receipt,
     "C14 --keep 0 releases soon after the last finished download": shows(released=False, kept_for_later_version=False),
     "C3 no copy makes way on a network with room": dropped_copy,
-    "C3 no relay says that a copy made way": lambda c, op, note: c.by["end"][0].update(made_way=["relay-0"]),
+    "C3 no relay says that a copy made way": lambda c, op, note: c.by["end"][0].update(ways=[{"node": "relay-0", "at": 0, "delivery": "none", "lot": 0}]),
     "DE5 a removal signs nothing in the sender's name": log_is(restated),
-    "VE15 an update deletes no cut file": lambda c, op, note: op.update(kept=op["kept_before"], aside=[]),
-    "VE15 a resumed update deletes no cut file": lambda c, op, note: op["aside_before"].append("gone"),
-    "VE15 an update leaves the old files alone": lambda c, op, note: op["kept_before"].update(gone="old"),
-    "VE15 an update names the folder of old files": lambda c, op, note: result(op).pop("old_files"),
+    "OF1 an update deletes no cut file": lambda c, op, note: op.update(kept=op["kept_before"], aside=[]),
+    "OF1/OF6 a resumed update deletes no cut file": lambda c, op, note: op["aside_before"].append("gone"),
+    "OF2 an update leaves the old files alone": lambda c, op, note: op["kept_before"].update(gone="old"),
+    "OF1 an update names the folder of old files": lambda c, op, note: result(op).pop("old_files"),
     "C14/LE4 a cancel releases at once, or with the last loan": shows(released=False),
     "LE1 a running download outlasts the terms": ends(3),
     "LE2 the data stays a lease after a download": lambda c, op, note: early_end(c, op, op["delivery"]),
@@ -246,8 +251,8 @@ NEWER = {
     "A9/DE7 the withdrawn and their unused links do nothing": ends(0),
     "A9 a command beside a withdrawal fails only for that": ends(4),
     "A9/R8 just the edits that were allowed are in effect": shows(keep_seconds=1),
-    "O3 withdraw refuses a relay that has not drained": operator_ends("undrained", 0),
-    "O3 withdraw takes a relay that has drained": operator_ends("drained", 2),
+    "O23 withdraw refuses a relay that has not drained": operator_ends("undrained", 0),
+    "O23 withdraw takes a relay that has drained": operator_ends("drained", 2),
     "U1 a correction is refused only with cause": lambda c, op, note: op.update(err="no recipient left"),
     "U1 --changes-only refuses only for lack of the earlier version": lambda c, op, note: op.update(err="other"),
     "VE14 a failed update leaves one whole version": half_update,
@@ -305,7 +310,7 @@ NEWER = {
     "UP3/UP4 an upload is refused only with cause": causeless_refusal,
     "UP4 files that are too large are refused": ends(0),
     "UP5 a revocation without a warning stops the handoff": stray_upload,
-    "UP5 --revoke exits 1 just if the link is spent": ends(0),
+    "UP5 --revoke exits 1 just if the link is spent": lambda c, op, note: op.update(rc=0, out=[], t0=op["t0"] + 60, t1=op["t1"] + 60),
     "UP6 the maker's team can't cancel": ends(0),
     "UP8 requests gives the true state": lambda c, op, note: [line.update(state="open" if line["state"] != "open" else "spent") for line in op["out"]],
     "LG1 the log leaves nothing out": log_is(lambda lines, ids: [line for line in lines if line["event"] != "signed"]),
@@ -314,6 +319,201 @@ NEWER = {
     "LG1/DE3 the log has only what its signer did": log_is(lambda lines, ids: [{**line, "by": ids["stranger"]} for line in lines]),
     "LG2 a recipient's log shows no other": log_is(lambda lines, ids: lines + [{**lines[0], "event": "added", "recipient": ids["stranger"]}]),
     "LG3 the nodes date handoffs and receipts": log_is(lambda lines, ids: [{**line, "clock": "signer"} for line in lines]),
+}
+
+
+# The rules for overload, power cuts, verdicts, jobs, the queue, caches, autosend and heal.
+
+def gives(**fields):
+    return lambda c, op, note: op["out"][-1].update(fields)
+
+
+def has(**fields):
+    return lambda c, op, note: op.update(fields)
+
+
+def each_line(kind, **fields):
+    return lambda c, op, note: [line.update(fields) for line in op["out"] if line["type"] == kind]
+
+
+def judged(verdict):
+    return lambda c, op, note: [line.update({"verdict" if line["type"] == "custody" else "custody": verdict}) for line in op["out"] if line.get("delivery", "").startswith(note[:12])]
+
+
+def option(**values):
+    return lambda c, op, note: c.setup["options"].update(values)
+
+
+def recipient_shows(**fields):
+    return lambda c, op, note: op["out"][-1]["recipients"][0].update(fields)
+
+
+def hooks_of(c, op, kind="queue hook"):
+    return [h for h in c.by[kind] if h["chore"] == op["chore"]]
+
+
+def late_hooks(wanted):
+    def lie(c, op, note):
+        names = {result(o)["delivery"]: o["name"] for o in c.by["chore"] if o["step"] == "queued send" and result(o)}
+        for h in hooks_of(c, op):
+            h["at"] += 20 * (h["event"]["event"] == "received" and names.get(h["event"]["delivery"]) == wanted)
+        for o in c.by["chore"]:
+            if o["chore"] == op["chore"] and o["step"] == "queue":
+                o["signalled"] = o["t1"] = o["t1"] + 20
+    return lie
+
+
+def early_master(c, op, note):
+    master = next(result(o)["delivery"] for o in c.by["chore"] if o["chore"] == op["chore"] and o.get("name") == "master")
+    fix = next(h for h in hooks_of(c, op) if h["event"]["event"] == "received" and h["event"]["delivery"] == result(op)["delivery"])
+    for h in hooks_of(c, op):
+        if h["event"]["event"] == "received" and h["event"]["delivery"] == master:
+            h["at"], fix["at"] = fix["at"] + 4, fix["at"] + 4.1
+    for o in c.by["chore"]:
+        if o["chore"] == op["chore"] and o["step"] == "queue":
+            o["signalled"] = o["t1"] = o["t1"] + 10
+
+
+def paused_early(c, op, note):
+    next(o for o in c.by["chore"] if o["chore"] == op["chore"] and o["step"] == "queue's status" and result(o))["out"][-1]["recipients"][0]["paused"] = True
+
+
+def unsynced_lot(c, op, note):
+    d, relay, at = noted(c, note), note.split()[1], float(note.split()[-1])
+    cut = min(c.by["power cut"], key=lambda cut: abs(cut["t0"] - at))
+    c.entries.insert(next(i for i, e in enumerate(c.entries) if e is cut), {"kind": "disk", "t": cut["sampled"], "changed": {d.id: {r: mask for r, mask in d.held(cut["t0"], cut["t0"]).items() if r != relay}}})
+
+
+def one_volunteer(c, op, note):
+    c.entries += [{"kind": "joined", "node": relay, "region": region, "beside": "relay-0"} for relay, region in c.setup["regions"].items()]
+
+
+def one_copy(c, op, note):
+    for _, held in noted(c, note).disk:
+        held.update({relay: mask & ~1 for relay, mask in held.items()})
+
+
+def false_verdict(c, op, note):
+    op = next(o for o in c.ops + c.by["chore"] if o["cmd"] == "status" and result(o) and result(o).get("custody") == "safe" and result(o)["delivery"] in c.package_bytes and c.calm(0, o["t1"] + 2, "relay"))
+    result(op)["custody"] = "lost"
+
+
+def false_alarm(c, op, note):
+    first = next(o for o in c.by["chore"] if o["step"] == "operator")
+    result(first)["in_danger"] = [{"delivery": result(o)["delivery"], "custody": "lost"} for o in c.by["chore"] if o["step"] == "doomed send"]
+
+
+def twice(c, op, note):
+    own = [o for o in c.by["chore"] if o["chore"] == op["chore"] and o["step"] == "fetch version"]
+    for o in own:
+        o["tree"], o["status"]["replaces"] = own[0]["tree"], None
+    c.entries.append({**own[0]})
+
+
+def one_region(c, op, note):
+    for _, held in noted(c, note).disk:
+        held.update({relay: 0 for relay in held if c.setup["regions"][relay] != note.split()[1]})
+
+
+def early_way(c, op, note):
+    for way in c.by["end"][0]["ways"]:
+        way["at"] = c.short_since
+
+
+def cards(change):
+    return lambda c, op, note: [change(o) for o in c.by["chore"] if o["chore"] == op["chore"] and o["step"] == "fetch card"]
+
+
+def secret_after(c, op, note):
+    op["tree"]["A/secret"], op["status"]["handed_off"] = "secret", "2999-01-01T00:00:00Z"
+
+
+NEWER |= {
+    "C17 a waiting sender is told why": ends(75, "no progress"),
+    "L4/SH5 over quota only if it is": option(quota=10**6),
+    "C18 the network is full only if it is": option(capacity=10**6),
+    "U5/C17 a refused send goes through once there is room": ends(75),
+    "L4 a quota holds": option(quota=1),
+    "O1 a relay keeps to its capacity": option(capacity=1),
+    "C1 a handoff has k different volunteers": one_volunteer,
+    "C1/C4 repair ends with k different volunteers": one_volunteer,
+    "KS4 a restart draws no repair": lambda c, op, note: c.entries.append({"kind": "disk", "t": c.entries[-1]["t"], "changed": {noted(c, note).id: {"relay-x": 1}}}),
+    "VE1/C8 a version is lost with its lender": judged("safe"),
+    "HE3 a version's heal ends, or names the version to heal": ends(4),
+    "C2 a power cut takes no signed lot": unsynced_lot,
+    "C6/C8 safe has all copies, and short two": one_copy,
+    "C6/C7 lost only beyond parity": false_verdict,
+    "C8/KS6 no loss is called receivable": judged("short"),
+    "C8/KS6 no loss is called receivable by a list": judged("endangered"),
+    "C8/KS6 a loss is reported": judged("unknown"),
+    "C8/KS6 a loss is reported by a list": judged("unknown"),
+    "KS8 the operator sees each loss within five minutes": gives(in_danger=[]),
+    "O22 the operator sees no false loss": false_alarm,
+    "U15/ML1 a hook hears of a loss, and of its end": lambda c, op, note: [h["event"].update(event="other") for h in hooks_of(c, op, "custody hook") if h["event"]["event"] == "lost"],
+    "U15/ML1 a hook hears of no false loss": lambda c, op, note: c.entries.append({"kind": "custody hook", "chore": op["chore"], "at": op["t1"], "event": {"event": "lost", "delivery": op["delivery"]}}),
+    "HE6 the relays make a healed delivery safe": gives(verdict="short"),
+    "RF4 started has the result's id": each_line("started", delivery="other"),
+    "RF4 a failure ends with its code": each_line("error", code=0),
+    "RF4 progress stays within its total": each_line("progress", done_bytes=2, total_bytes=1),
+    "RF2/U5 a job fails only beside its twin": lambda c, op, note: (op.pop("signal", 0), op.update(rc=1)),
+    "RF1 a ref has one delivery": gives(delivery="f" * 64),
+    "RF2 a repeat exits 3 after the end": ends(75),
+    "RF1 a repeat reports the delivery, whatever became of the files": ends(3),
+    "RF2 other recipients are refused": ends(0),
+    "RF1 one delivery is handed off, and no upload is left": lambda c, op, note: op["out"].append({**op["out"][0], "delivery": "f" * 64, "state": "uploading"}),
+    "RF3 a recipient sees no ref": has(err="x-job-1"),
+    "U5 a power cut costs a receive only time": lambda c, op, note: (op.pop("signal", 0), op.update(rc=5)),
+    "V2 a power cut leaves the whole package or nothing": has(tree={"a": "torn"}),
+    "V1/V14 files that are signed for outlast a power cut": has(tree=None),
+    "OF6/U5 a power cut costs an update only time": lambda c, op, note: (op.pop("signal", 0), op.update(rc=5)),
+    "VE14/OF6 a power cut leaves each file old or new": lambda c, op, note: op["tree"].update(torn="x"),
+    "VE15 an update leaves the user's own files": lambda c, op, note: op["before"].update({"a/own-9": "x"}),
+    "OF1/OF2 a power cut loses no cut or old file": lambda c, op, note: op["before"].update(cut="x"),
+    "V1/OF6 an update that is signed for outlasts a power cut": lambda c, op, note: op["tree"].popitem(),
+    "U5 no fault ends a watch": lambda c, op, note: op.pop("signal"),
+    "U10/V14 a watch has the files once, also after a power cut": lambda c, op, note: op.update(trees=op["trees"] * 2),
+    "U11/U14 the hook hears how each delivery ended": lambda c, op, note: [h["event"].update(event="other") for h in hooks_of(c, op)],
+    "U15 a hook hears of no receipt that is not on record": recipient_shows(state="receiving"),
+    "U11 a watch receives every live delivery": recipient_shows(state="waiting"),
+    "LE1/QU4 a running or paused download outlasts its expiry": recipient_shows(state="receiving"),
+    "LE1/LE7 a queued download outlasts its expiry": recipient_shows(state="waiting"),
+    "QU3 a small urgent delivery is signed within 15 s": late_hooks("fix"),
+    "QU3/U10 an urgent delivery goes first": early_master,
+    "QU4/R15 a paused download shows as paused": recipient_shows(paused=False),
+    "QU4/R15 only a paused download shows as paused": paused_early,
+    "U10 the oldest goes first": late_hooks("next-0"),
+    "RN1 a repeated sent shows what a fresh home does": shows(keep_seconds=7),
+    "RN1 a repeated inbox shows what a fresh home does": shows(keep_seconds=7),
+    "RN1 a repeated log shows what a fresh home does": lambda c, op, note: op.update(out=[line for line in op["out"] if line["event"] != "offered"]),
+    "HE3 other files heal nothing": ends(1),
+    "U5/HE1 faults cost a heal only time": lambda c, op, note: (op.pop("signal", 0), op.update(rc=1)),
+    "HE6 after a heal every lot is on a disk": has(held={}),
+    "HE1 a healed delivery has the files": has(tree={}),
+    "AS10 no fault ends autosend": lambda c, op, note: op.pop("signal"),
+    "AS1 each version can be received": has(rc=3),
+    "AS1 a card is one delivery and its corrections": twice,
+    "AS1 no files go twice": twice,
+    "AS1/AS4 a card arrives whole, or is held for a person's correction": lambda c, op, note: [e["tree"].update({note + "/more": "x"}) for e in c.by["card"] if e["chore"] == op["chore"]],
+    "AS2 each version is the card as it once was": lambda c, op, note: op["tree"].update({note + "/torn": "x"}),
+    "U14 the hook hears of each handoff": lambda c, op, note: [h["event"].update(event="other") for h in hooks_of(c, op, "card hook")],
+    "AS7 what a person has excluded goes out no more": secret_after,
+    "AS9 --once exits with 0 unless a card is held": has(rc=1),
+    "AS1/AS8 no delivery mixes two cards": lambda c, op, note: op["tree"].update({"card/Z-1": "x"}),
+    "AS8 a renamed card keeps its delivery": cards(lambda op: op["status"].update(replaces="other")),
+    "AS1/AS8 a renamed card arrives whole": cards(lambda op: op["tree"].update({"card/A-9": "x"})),
+    "AS8 a correction replaces its own card": cards(lambda op: op["status"].get("replaces") and op["status"].update(replaces="other")),
+    "BU10/U5 a kill costs a bucket's update only time": has(rc=5),
+    "BU10 each object is old or new": lambda c, op, note: op["tree"].update({"reel/torn": "x"}),
+    "BU10/VE15 an update leaves the user's own objects": lambda c, op, note: op["before"].update({"reel/own-9": "x"}),
+    "BU10 no cut or old object is lost": lambda c, op, note: op["before"].update({"reel/cut": "x"}),
+    "BU10/V1 a rerun finishes a bucket's update": lambda c, op, note: op["want"].update({"reel/more": "x"}),
+    "O1 a relay hands on the excess of a lowered capacity": lambda c, op, note: [entry.update(capacity=-1) for entry in c.by["resized"]],
+    "RG1 at its handoff a delivery can spare any region": one_region,
+    "RG1 after the repair a delivery can spare any region": one_region,
+    "SN4/SN5 a copy makes way only after 12 hours of shortage": early_way,
+    "SN4/SN5 a copy that makes way is beyond its lot's second": lambda c, op, note: [held.clear() for _, held in noted(c, note).disk],
+    "C3/SN4 a long shortage takes none of a lot's first two copies": lambda c, op, note: min(noted(c, note).disk, key=lambda sample: abs(sample[0] - float(note.split()[-1])))[1].clear(),
+    "AS1 no upload is left behind": lambda c, op, note: [line.update(state="uploading") for line in op["out"]],
 }
 
 
@@ -354,7 +554,7 @@ def judge(case):
 
 
 if __name__ == "__main__":
-    cases, outcomes = [*LIES, *NEWER], []
+    cases, outcomes = [case for case in [*LIES, *NEWER] if re.search(os.environ.get("ONLY", ""), getattr(case, "__name__", case))], []
     with multiprocessing.Pool(4) as pool:
         for case, outcome in zip(cases, pool.imap(judge, cases)):
             outcomes.append(outcome)
