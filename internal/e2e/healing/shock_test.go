@@ -25,12 +25,13 @@ func TestHalfOfAHundredRelaysVanishAndHealSavesTheDelivery(t *testing.T) {
 			holders[lot] = append(holders[lot], relay)
 		}
 	}
-	for _, lot := range rand.Perm(lots)[:lots/6+1] {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, lot := range random.Perm(lots)[:lots/6+1] {
 		for _, relay := range holders[lot] {
 			vanishing[relay] = true
 		}
 	}
-	for _, at := range rand.Perm(relays) {
+	for _, at := range random.Perm(relays) {
 		if len(vanishing) < relays/2 {
 			vanishing[c.Relays()[at]] = true
 		}

@@ -59,7 +59,7 @@ func TestAThirdOfAHundredRelaysVanishAndEveryRecipientSigns(t *testing.T) {
 		moving.Go(func() { lateSend, lateErr = dave.Send(t.Context(), latePath, "carol", "--limit", "50kB") })
 		time.Sleep(20 * time.Second) // both need twice as long
 		all := c.Relays()
-		for _, i := range rand.Perm(relays)[:vanish] {
+		for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(relays)[:vanish] {
 			all[i].Host.CutOff()
 			ct.Check(t, all[i].Kill())
 		}

@@ -45,8 +45,8 @@ func TestASenderHealsADeliveryOnANetworkThatIsShortOfRoom(t *testing.T) {
 			t.Fatalf("before anybody leaves: %+v", room)
 		}
 		relays, lots := c.Relays(), len(copiesOn(c.Relays(), id))
-		for lots-len(copiesOn(relays[8:], id)) < 9 {
-			rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+		for random := rand.New(rand.NewPCG(1, 1)); lots-len(copiesOn(relays[8:], id)) < 9; {
+			random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 		}
 		for _, relay := range relays[:8] {
 			ct.Check(t, relay.Kill())

@@ -62,9 +62,10 @@ func (s *studio) churn(every time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
+		random := rand.New(rand.NewPCG(1, 1))
 		for next := time.Now(); wait.Sleep(ctx, time.Until(next)) == nil; next = next.Add(every) {
 			live := cluster.Live(s.Relays())
-			leaving := live[rand.N(len(live))]
+			leaving := live[random.IntN(len(live))]
 			leaving.Host.CutOff()
 			if err := leaving.Kill(); err != nil {
 				s.Error(err)
