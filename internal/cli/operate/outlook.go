@@ -39,6 +39,7 @@ type admissionState struct {
 	Admitted int64 `json:"admitted"`
 	Limit    int64 `json:"limit"`
 	Braked   bool  `json:"braked"`
+	Bearable int64 `json:"bearable,omitempty"` // see [wire.Outlook]
 }
 
 type inDanger struct {
@@ -85,7 +86,7 @@ func agreedOutlook(answers []wire.Outlook, faulty int) (o outlook) {
 		o.Shock = &shock{a.Left, a.Of, int64(a.Ago / time.Second)}
 	}
 	fullest := attested(func(a wire.Outlook) int64 { return a.Admitted - a.Limit })
-	o.Admission = &admissionState{Admitted: fullest.Admitted, Limit: fullest.Limit}
+	o.Admission = &admissionState{Admitted: fullest.Admitted, Limit: fullest.Limit, Bearable: fullest.Bearable}
 
 	braked, named := 0, map[wire.Troubled]int{}
 	var troubled []wire.Troubled
@@ -113,12 +114,16 @@ func agreedOutlook(answers []wire.Outlook, faulty int) (o outlook) {
 	return o
 }
 
-// lines returns a line for a shock, and one for each reason for which new sends wait.
+// lines returns a line for a shock, one for a limit that bears no churn, and one for each reason for which new sends wait.
 func (o outlook) lines() string {
 	var text strings.Builder
 	if s := o.Shock; s != nil {
 		ago := (time.Duration(s.AgoSeconds) * time.Second).Round(time.Minute)
 		fmt.Fprintf(&text, "Shock     %d of %d relays left within an hour, %s ago\n", s.Left, s.Of, units.Duration(max(ago, time.Minute)))
+	}
+	if a := o.Admission; a != nil && a.Bearable > 0 {
+		fmt.Fprintf(&text, "Churn     the limit of %s counts on the four best volunteers to stay; if relays come and go, only %s is safe\n",
+			units.Size(a.Limit), units.Size(a.Bearable))
 	}
 	if a := o.Admission; a != nil && a.Admitted > a.Limit {
 		fmt.Fprintf(&text, "Sends     in three copies wait: deliveries take %s, which is %s more than the relays can safely keep repaired\n",

@@ -27,3 +27,10 @@ func TestOneRecordNodeCanNeitherInventATroubleNorHideOne(t *testing.T) {
 		t.Errorf("in danger are %+v", o.InDanger)
 	}
 }
+
+func TestStatusSaysWhenTheLimitBearsNoChurn(t *testing.T) {
+	few := wire.Outlook{Admitted: 5e9, Limit: 9e9, Bearable: 1e9}
+	if got := agreedOutlook([]wire.Outlook{few, few}, 1).lines(); !strings.Contains(got, "four best volunteers to stay; if relays come and go, only 1.0 GB is safe") {
+		t.Errorf("the operator reads %q", got)
+	}
+}

@@ -32,6 +32,9 @@ type Capacity struct {
 	Usable int64 // the sum of the relays' usable capacities, as they declare them
 	Limit  int64 // of Usable, what may be promised
 	Hour   int   // the hour, in UTC, in which the limit is lowest
+	// Bearable is what may be promised of relays that come and go. The limit is higher only among few volunteers, until
+	// they are seen to churn; see [carriedByTheBest].
+	Bearable int64
 }
 
 // Measure returns r's capacity in the hour of the day that has least. It assumes lots of lotBytes, the given
@@ -39,9 +42,13 @@ type Capacity struct {
 // use.
 func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) Capacity {
 	offered, usable := offersOf(r, lotBytes, life)
-	c := Capacity{Usable: usable, Limit: math.MaxInt64}
+	c := Capacity{Usable: usable, Limit: math.MaxInt64, Bearable: math.MaxInt64}
 	for _, hour := range leanHours(r) {
-		if limit := offered.limitAt(hour, copies); limit < c.Limit {
+		bearable, limit := offered.limitsAt(hour, copies)
+		if c.Bearable = min(c.Bearable, bearable); churns(life) {
+			limit = bearable
+		}
+		if limit < c.Limit {
 			c.Limit, c.Hour = limit, hour
 		}
 	}
@@ -55,6 +62,7 @@ type relayOffers struct {
 	volunteers     []int // numbered from 0
 	sizes, repairs []int64
 	surges         []int64 // see [heldInASurge]
+	doubled        []int64 // see [repairedInDoubledChurn]
 }
 
 func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffers, usable int64) {
@@ -73,9 +81,10 @@ func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffe
 			o.relays, o.volunteers, usable = append(o.relays, relay), append(o.volunteers, number), usable+size
 			o.sizes, o.repairs = append(o.sizes, size), append(o.repairs, placement.Repairable(relay, stretched))
 			o.surges = append(o.surges, percent(heldInASurge(relay, life), part))
+			o.doubled = append(o.doubled, percent(repairedInDoubledChurn(relay, life), part))
 		}
 	}
-	o.sizes, o.repairs, o.surges = believed(o.sizes), believed(o.repairs), believed(o.surges)
+	o.sizes, o.repairs, o.surges, o.doubled = believed(o.sizes), believed(o.repairs), believed(o.surges), believed(o.doubled)
 	return o, usable
 }
 
@@ -87,33 +96,42 @@ func marginPercent(r *roster.Roster) int64 {
 	return 100 + int64(min(max(len(r.Volunteers().Keys)-from, 0)/eachPercent, most))
 }
 
-// limitAt returns what may be promised of the space of the relays that work in an hour.
-func (o relayOffers) limitAt(hour, copies int) int64 {
-	sizes := make([]int64, len(o.relays)) // by volunteer
-	for i, relay := range o.relays {
-		if !relay.Away.Has(hour) {
-			sizes[o.volunteers[i]] += o.sizes[i]
-		}
-	}
-	sizes = slices.DeleteFunc(sizes, func(size int64) bool { return size == 0 })
+// limitsAt returns what may be promised of the space of the relays that work in an hour: if they come and go, and
+// if the best few stay.
+func (o relayOffers) limitsAt(hour, copies int) (bearable, steady int64) {
+	sizes := o.byVolunteer(o.sizes, hour)
 	if len(sizes) < copies || placement.PortsRest(copies, o.roster, hour) {
-		return 0
+		return 0, 0
 	}
-	slices.Sort(sizes)
 	space := fit(believed(sizes), copies)
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
 		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
-	var repaired, held, carried int64
+	var repaired, held int64
 	for i, relay := range o.relays {
 		if repaired < space && !relay.Away.Has(hour) && relay.Reachable() {
 			repaired = min(space, repaired+percent(o.repairs[i], reachablePercent))
 		}
 		if !relay.Away.Has(hour) {
-			held, carried = held+o.surges[i], carried+o.repairs[i]
+			held += o.surges[i]
 		}
 	}
-	return withinUplinks(withinASurge(fillable(repaired, len(sizes)), held, len(sizes)), carried, len(sizes))
+	limit := withinASurge(fillable(repaired, len(sizes)), held, len(sizes))
+	bearable = min(limit, lessChance(o.byVolunteer(o.doubled, hour), copies))
+	return bearable, max(bearable, min(limit, carriedByTheBest(sizes, copies)))
+}
+
+// byVolunteer sums a figure over each volunteer's relays that work in an hour, and returns the sums in rising order.
+func (o relayOffers) byVolunteer(figures []int64, hour int) []int64 {
+	sums := make([]int64, len(o.relays))
+	for i, relay := range o.relays {
+		if !relay.Away.Has(hour) {
+			sums[o.volunteers[i]] += max(figures[i], 1)
+		}
+	}
+	sums = slices.DeleteFunc(sums, func(sum int64) bool { return sum == 0 })
+	slices.Sort(sums)
+	return sums
 }
 
 // checkHours is called for an offer that r is too small for. It returns an error if the cause is the volunteers'

@@ -68,8 +68,9 @@ func TestTheReachableRelaysUplinksBoundTheLimit(t *testing.T) {
 		boast           int64 // times the uplink, by one reachable relay
 		want            int64 // before the tenth that is kept free
 	}{
-		{"all reachable", 2e12, 101, 0, 1, 101 * repaired * 0.75}, // half of the uplinks if churn doubles
-		{"a few outbound-only", 2e12, 85, 0, 1, 101 * repaired * 0.75},
+		// Half of the uplinks if churn doubles, less the margin for chance, which takes the place of that tenth.
+		{"all reachable", 2e12, 101, 0, 1, (101 - 2*10 - 3) * repaired * 0.75 / 0.9},
+		{"a few outbound-only", 2e12, 85, 0, 1, (101 - 2*10 - 3) * repaired * 0.75 / 0.9},
 		{"half outbound-only", 1e12, 50, 0, 1, 50 * repaired * 1.25},
 		{"most outbound-only", 1e12, 10, 0, 1, 10 * repaired * 1.25},
 		{"a boast", 1e12, 10, 0, 1000, 10 * repaired * 1.25},

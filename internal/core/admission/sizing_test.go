@@ -3,6 +3,7 @@ package admission_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/core/admission"
 	"baton/internal/core/geometry"
@@ -18,10 +19,18 @@ func TestVolunteersForTwoTerabytes(t *testing.T) {
 		o.Geometry, _ = geometry.PlanAmong(volunteers, 100, 2e12)
 		return o
 	}
-	for volunteers, want := range map[int]int64{63: 6.6e12, 64: 7.2e12} {
+	for volunteers, want := range map[int]int64{15: 6.6e12, 16: 7.2e12} {
 		if stored := admission.Stored(master(volunteers).Geometry, 3); stored < want-0.05e12 || stored > want+0.05e12 {
 			t.Errorf("among %d volunteers 2 TB takes %d bytes on relays, and docs/operators.md says %d", volunteers, stored, want)
 		}
+	}
+	churning := func(n int) error {
+		gate := gateWith()
+		gate.Heed(func() time.Duration { return churningLife })
+		return gate.Decide(master(n), roster.New(relays(slices.Repeat([]int64{3e12}, n)...)), start)
+	}
+	if churning(13) == nil || churning(14) != nil {
+		t.Errorf("docs/operators.md says that 14 servers which come and go take 2 TB; 13 give %v, and 14 give %v", churning(13), churning(14))
 	}
 	for _, c := range []struct {
 		name             string
@@ -29,10 +38,10 @@ func TestVolunteersForTwoTerabytes(t *testing.T) {
 		openOneIn, want  int
 	}{
 		{"slow homes", 60e9, 20 * mbit, 1, 217},
-		{"fast homes", 300e9, 100 * mbit, 1, 41},
-		{"fast homes with large disks", 1e12, 100 * mbit, 1, 27},
-		{"fast homes with larger disks", 3e12, 100 * mbit, 1, 27},
-		{"fast homes, half with no open port", 300e9, 100 * mbit, 2, 42},
+		{"fast homes", 300e9, 100 * mbit, 1, 51},
+		{"fast homes with large disks", 1e12, 100 * mbit, 1, 51},
+		{"fast homes with larger disks", 3e12, 100 * mbit, 1, 51},
+		{"fast homes, half with no open port", 300e9, 100 * mbit, 2, 51},
 		{"servers", 3e12, 1000 * mbit, 1, 3},
 	} {
 		all := relays(slices.Repeat([]int64{c.capacity}, 250)...)

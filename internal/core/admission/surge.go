@@ -30,19 +30,4 @@ func withinASurge(limit, held int64, volunteers int) int64 {
 	return min(limit, max(percent(held, fillPercent), held-deviation(held, volunteers), limit/int64(volunteers)*placement.Window))
 }
 
-// withinUplinks lowers the limit of some volunteers so that repair needs at most half of their uplinks if churn doubles.
-// carried is their sum of [placement.Repairable], of which doubled churn would need two thirds. That is all that repair
-// gets beside a crowd, and leaves nothing for rebuilds, or for the days on which chance takes the fast relays.
-// journal/level-repair.md has the runs.
-//
-// A small network keeps its whole limit, and the rule sets in gradually beyond it.
-func withinUplinks(limit, carried int64, volunteers int) int64 {
-	const carriedPercent, small = 75, 64
-	if volunteers <= small {
-		return limit
-	}
-	most := percent(carried, carriedPercent)
-	return min(limit, max(most-deviation(most, volunteers), limit/int64(volunteers)*small))
-}
-
 func deviation(sum int64, volunteers int) int64 { return sum / int64(math.Sqrt(float64(volunteers))) }

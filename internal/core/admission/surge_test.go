@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -28,8 +29,9 @@ func TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon(t *testing.T) {
 			limit = next
 		}
 		// If churn doubles, all that is promised must move once in half a life, on half of the uplinks.
-		moved := volunteers * float64(all[0].Uplink) / 2 * placement.MeanLife.Seconds() / 2
-		if most := min(held, moved); float64(limit) > most || float64(limit) < 0.85*most {
+		// Chance may take 2 standard deviations and 3 volunteers.
+		moved := (volunteers - 2*math.Sqrt(volunteers-1) - 3) * float64(all[0].Uplink) / 2 * placement.MeanLife.Seconds() / 2
+		if most := min(held, moved); float64(limit) > most*(1+1e-9) || float64(limit) < 0.85*most {
 			t.Errorf("with disks of %d the limit is %d; the relays would hold %.0f, and move %.0f", disk, limit, held, moved)
 		}
 	}

@@ -29,6 +29,9 @@ const (
 	smallBytes, largeBytes = 32_000_000, 1_000_000_000
 	// So many relays of 100 Mbit/s can build the parity for a sender of 1 Gbit/s.
 	manyVolunteers = 64
+	// From so many on, the network promises to bear churn. Large packages are what fills it, and a burst takes most of
+	// lean's parity from some of their stripes, so they are strong even if the sender must upload that parity.
+	churningVolunteers = 16
 )
 
 // IsSmall reports whether a package has the same shape among any number of volunteers.
@@ -38,12 +41,12 @@ func shapeFor(bytes int64, volunteers int) shape {
 	switch {
 	case IsSmall(bytes):
 		return narrow
+	case bytes >= largeBytes && volunteers >= churningVolunteers:
+		return strong
 	case volunteers < manyVolunteers:
 		return lean
-	case bytes < largeBytes:
-		return middle
 	default:
-		return strong
+		return middle
 	}
 }
 

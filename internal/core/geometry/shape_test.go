@@ -29,7 +29,7 @@ func TestSmallPackagesHaveFewLotsAndBearAThird(t *testing.T) {
 
 func TestLargePackagesBearAThirdForATenthMoreDisk(t *testing.T) {
 	for _, content := range sizes(1e9, geometry.MaxContentBytes, 2000) {
-		g, lean := planAmong(t, 64, 20_000, content), planAmong(t, 63, 20_000, content)
+		g, lean := planAmong(t, 64, 20_000, content), planAmong(t, 15, 20_000, content)
 		if chance := lossChance(g, 1.0/3); chance > 1e-4 {
 			t.Errorf("%s is lost with the chance %.1e", g, chance)
 		}
@@ -56,7 +56,7 @@ func TestPackagesBetweenBearAThirdInFewerLots(t *testing.T) {
 }
 
 func TestTheChangesOfAVersionBearAsMuchAsTheVersion(t *testing.T) {
-	middle, strong, lean := planAmong(t, 64, 100, 0.9e9), planAmong(t, 64, 100, 6e12), planAmong(t, 63, 100, 6e12)
+	middle, strong, lean := planAmong(t, 64, 100, 0.9e9), planAmong(t, 64, 100, 6e12), planAmong(t, 15, 100, 6e12)
 	for _, content := range sizes(1, 5e12, 1000) {
 		for _, whole := range []geometry.Geometry{middle, strong} {
 			g, err := geometry.PlanChanges(whole, content)

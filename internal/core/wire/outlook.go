@@ -26,7 +26,10 @@ type Outlook struct {
 	Ago      time.Duration
 	// Admitted is what the live deliveries take on relays, and Limit what admission may promise at three copies.
 	Admitted, Limit int64
-	Braked          bool // offers wait because repair is behind
+	// Bearable is what admission would promise if relays churned. It is 0 unless Limit is higher, because admission counts
+	// on the best few volunteers to stay.
+	Bearable int64 `cbor:",omitempty"`
+	Braked   bool  // offers wait because repair is behind
 	// Troubled has the lost deliveries first. Only the root key and the record nodes are told of them.
 	Troubled codec.List[Troubled] `cbor:",omitempty"`
 }

@@ -98,3 +98,25 @@ func TestOverstatedLinesAreMeasuredAndLoseNothingAtDoubledChurn(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// With no margin for chance among few, each of these networks loses deliveries within these hours.
+func TestFullSmallNetworksBearDoubledChurn(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	for _, c := range []struct {
+		relays, coarse int
+		seed           uint64
+		smallest       int64
+		leastLoad      float64
+	}{{16, 4, 104, 4 * gb, 0.6}, {27, 8, 3, 8 * gb, 1.1}} {
+		s := Peak(c.relays)
+		for i := range s.Classes {
+			s.Classes[i].Bandwidth /= 20
+		}
+		s.Seed, s.Deliveries, s.Smallest, s.Biggest, s.Largest, s.Coarse, s.Tick = c.seed, 38, c.smallest, 5*c.smallest, 0, c.coarse, 2*time.Minute
+		s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 12*time.Hour
+		if r := run(t, s); r.Lost > 0 || r.MostLost > 8 || r.load() < c.leastLoad {
+			t.Error(r)
+		}
+	}
+}

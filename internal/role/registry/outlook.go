@@ -20,10 +20,14 @@ func (s *Service) countHeads(span time.Duration) {
 
 // Outlook returns the part of an outlook that the roster and the verdicts give.
 func (s *Service) Outlook() wire.Outlook {
-	limit := admission.Measure(s.Roster(), usualCopies, 0, s.Life()).Limit
+	capacity := admission.Measure(s.Roster(), usualCopies, 0, s.Life())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	exodus := s.headcount.Exodus()
 	ago := exodus.Ago / time.Duration(max(s.config.Node.Network.TimeScale, 1))
-	return wire.Outlook{Left: exodus.Left, Of: exodus.Of, Ago: ago, Limit: limit, Troubled: slices.Clone(s.verdicts.Troubled)}
+	o := wire.Outlook{Left: exodus.Left, Of: exodus.Of, Ago: ago, Limit: capacity.Limit, Troubled: slices.Clone(s.verdicts.Troubled)}
+	if capacity.Bearable < capacity.Limit {
+		o.Bearable = capacity.Bearable
+	}
+	return o
 }
