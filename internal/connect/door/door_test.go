@@ -19,7 +19,7 @@ import (
 // gateway returns a listener, and the address of its halls.
 func gateway(t *testing.T) (*Listener, string) {
 	t.Helper()
-	doors := NewListener()
+	doors := NewListener(func(net.Addr, func()) func() { return func() {} })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !IsAskedFor(r) {
 			t.Error("a hall was asked for without its protocol")

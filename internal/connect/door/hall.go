@@ -44,8 +44,8 @@ var errFraming = errors.New("the WebSocket's peer does not keep to the protocol"
 type hall struct {
 	socket *websocket.Conn
 	remote net.Addr
-	window int         // the most that a door holds unread
-	enter  func(*Conn) // takes the doors that the peer opens; nil if this side opens them
+	window int              // the most that a door holds unread
+	enter  func(*Conn) bool // takes or refuses the doors that the peer opens; nil if this side opens them
 	unsent wait.Signal
 	filled wait.Signal
 	stop   context.CancelFunc
@@ -60,7 +60,7 @@ type hall struct {
 }
 
 // newHall returns a hall, and the function that carries its messages until ctx or the hall ends.
-func newHall(ctx context.Context, socket *websocket.Conn, remote net.Addr, window int, enter func(*Conn)) (_ *hall, run func()) {
+func newHall(ctx context.Context, socket *websocket.Conn, remote net.Addr, window int, enter func(*Conn) bool) (_ *hall, run func()) {
 	ctx, stop := context.WithCancel(ctx)
 	socket.SetReadLimit(maxMessageBytes)
 	h := &hall{
@@ -194,12 +194,10 @@ func (h *hall) take(number, length uint32, bytes []byte) error {
 	if h.failure != nil {
 		return h.failure
 	} else if h.enter != nil && number > h.highest {
-		if len(h.doors) >= maxDoors {
-			h.highest = number
+		if c := h.add(number); len(h.doors) > maxDoors || !h.enter(c) {
+			h.remove(c, net.ErrClosed)
 			h.put(number, 0, nil)
-			return nil
 		}
-		h.enter(h.add(number))
 	}
 	switch c := h.doors[number]; {
 	case c == nil: // this side has closed it

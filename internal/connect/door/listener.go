@@ -10,18 +10,25 @@ import (
 	"sync"
 
 	"github.com/coder/websocket"
+
+	"baton/internal/system/wait"
 )
 
 // A Listener gives out the doors that browsers open.
 type Listener struct {
+	seat   Seat
 	opened chan *Conn
 	closed chan struct{}
 	close  func()
 }
 
+// A Seat gives a door from a browser a place in which to wait for Accept, and returns what gives the place back, or
+// nil if there is none. It calls evict, which never blocks, to take the place away.
+type Seat func(from net.Addr, evict func()) (leave func())
+
 // NewListener returns one with no hall yet.
-func NewListener() *Listener {
-	l := &Listener{opened: make(chan *Conn), closed: make(chan struct{})}
+func NewListener(seat Seat) *Listener {
+	l := &Listener{seat: seat, opened: make(chan *Conn), closed: make(chan struct{})}
 	l.close = sync.OnceFunc(func() { close(l.closed) })
 	return l
 }
@@ -43,15 +50,28 @@ func (l *Listener) Serve(ctx context.Context, w http.ResponseWriter, r *http.Req
 	if err != nil { // Accept has said why
 		return
 	}
-	_, run := newHall(ctx, socket, from, firstCredit, func(c *Conn) {
-		go func() {
-			select {
-			case l.opened <- c:
-			case <-c.gone:
-			}
-		}()
-	})
+	_, run := newHall(ctx, socket, from, firstCredit, l.await)
 	run()
+}
+
+// await lets c wait for Accept, and reports whether it has a seat. Until then c holds what its browser sends, and
+// counts toward no limit of the server.
+func (l *Listener) await(c *Conn) bool {
+	evicted := wait.NewSignal()
+	leave := l.seat(c.RemoteAddr(), evicted.Raise)
+	if leave == nil {
+		return false
+	}
+	go func() {
+		defer leave()
+		select {
+		case l.opened <- c:
+		case <-c.gone:
+		case <-evicted:
+			_ = c.Close()
+		}
+	}()
+	return true
 }
 
 // Accept implements [net.Listener].

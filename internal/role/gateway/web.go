@@ -19,16 +19,34 @@ import (
 // hallPart is the part of a gateway's connections that may be WebSockets. A browser needs one or two.
 const hallPart = 16
 
+// waitingDoors is how many connections inside WebSockets may wait to be accepted. Each holds up to 32 KiB.
+const waitingDoors = 1024
+
 // proxyTimeout bounds a request's headers, and an idle connection of a reverse proxy.
 const proxyTimeout = 15 * time.Second
 
 // A web takes browsers' WebSockets. The connections inside them are served like those of any other caller.
 type web struct {
-	doors *door.Listener
-	halls *places
+	doors          *door.Listener
+	halls, waiting *places
 }
 
-func newWeb(conns int) *web { return &web{door.NewListener(), &places{size: max(conns/hallPart, 1)}} }
+func newWeb(conns int) *web {
+	w := &web{halls: &places{size: max(conns/hallPart, 1)}, waiting: &places{size: waitingDoors}}
+	w.doors = door.NewListener(w.seat)
+	return w
+}
+
+// seat is a [door.Seat]. Addresses share the seats evenly.
+func (w *web) seat(from net.Addr, evict func()) (leave func()) {
+	addr, _ := netip.ParseAddrPort(from.String()) // as [web.handler] gave it
+	if place := w.waiting.take(evict, siteOf(addr)); place != nil {
+		return func() { w.waiting.release(place) }
+	}
+	return nil
+}
+
+func siteOf(caller netip.AddrPort) string { return transport.Site(caller.Addr().Unmap()).String() }
 
 // handler answers nothing but a request for a WebSocket. A gateway must never serve the page: see journal/browser-links.md.
 func (w *web) handler(callerOf func(*http.Request) netip.AddrPort) http.Handler {
@@ -41,7 +59,7 @@ func (w *web) handler(callerOf func(*http.Request) netip.AddrPort) http.Handler 
 		ctx, cut := context.WithCancel(r.Context())
 		defer cut()
 		from := callerOf(r)
-		place := w.halls.take(cut, transport.Site(from.Addr().Unmap()).String())
+		place := w.halls.take(cut, siteOf(from))
 		if place == nil {
 			reply.Header().Set("Connection", "close")
 			http.Error(reply, "This gateway has too many connections.", http.StatusServiceUnavailable)

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -48,4 +50,43 @@ func TestAddressesShareTheWebSocketsBehindAProxy(t *testing.T) {
 	if _, err := second.Read(make([]byte, 1)); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("the WebSocket beyond an address's share ended with %v", err)
 	}
+}
+
+func TestDoorsThatWaitHaveALimitAndShutNobodyOut(t *testing.T) {
+	w := newWeb(maxConns)
+	proxied, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = w.serveProxy(t.Context(), proxied, slog.New(slog.DiscardHandler)) }()
+	crowd := &door.Network{Options: &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {"192.0.2.1"}}}}
+	defer crowd.Close()
+	const tooMany = 300
+	var closed atomic.Int64
+	for range waitingDoors + tooMany {
+		conn, err := crowd.Dial(t.Context(), "ws://"+proxied.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() { _, _ = conn.Read(make([]byte, 1)); closed.Add(1) }()
+	}
+	awaitClosed := func(want int64) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); closed.Load() != want; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d doors are closed, not %d", closed.Load(), want)
+			}
+		}
+	}
+	awaitClosed(tooMany)
+	if _, err := from(t, proxied, "192.0.2.2"); err != nil {
+		t.Fatal(err)
+	}
+	awaitClosed(tooMany + 1)
+	for range waitingDoors {
+		if entered, _ := w.doors.Accept(); entered.RemoteAddr().String() == "192.0.2.2:0" {
+			return
+		}
+	}
+	t.Error("another address's door got no seat")
 }
