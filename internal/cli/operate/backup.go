@@ -214,6 +214,7 @@ func networkRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		operator.SwapGateways(cmd.Context())
 		text := fmt.Sprintf("The network %q is restored, as of epoch %d.", operator.Network.Name, operator.Network.Epoch)
 		if notes, err := operator.RecoverNotes(cmd.Context()); err != nil {
 			output.For(cmd).Warn("members who were invited after the backup can't be listed or withdrawn by name, until this command is run again with the network in reach: " + err.Error())

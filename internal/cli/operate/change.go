@@ -312,11 +312,14 @@ func takeUp(ctx context.Context, dir, file string) (*network.Network, error) {
 	if err == nil {
 		_, _, err = authority.Adopt(n, file)
 	}
+	if err == nil && dir != "" {
+		err = authority.NoteFresh(dir)
+	}
 	if err != nil {
 		return nil, err
 	}
 	n, bare := n.Newest(), filepath.Join(dir, authority.NetworkFile)
-	if kept, unread := authority.ReadNetwork(bare); dir != "" && unread == nil && kept.ID == n.ID && kept.Epoch < n.Epoch { // a folder with no key
+	if kept, unread := authority.ReadNetwork(bare); dir != "" && unread == nil && kept.Is(n) && kept.Epoch < n.Epoch { // a folder with no key
 		err = fault.Local.Wrap(disk.WriteFile(bare, n.Marshal(), 0o644))
 	}
 	return n, err

@@ -134,7 +134,7 @@ func checkRecordReached(ctx context.Context, node *nodedir.Node, survey follow.S
 	const check = "reachability"
 	at := slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })
 	state, err := provenState(ctx, node)
-	if err = cmp.Or(err, checkState(node.Local(), state)); err != nil || at < 0 { // the fault is in the node, not in the network path
+	if err = cmp.Or(err, checkState(node.Network.Newest(), node.Local(), state)); err != nil || at < 0 { // the fault is in the node, not in the network path
 		return finding{"service", problem, cmp.Or(err, errors.New(stageText(wire.Retired))).Error(), "`baton network status` says what to do next"}
 	}
 	self, hint := survey.Nodes[at], openPortHint(node)

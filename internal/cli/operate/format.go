@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/core/wire"
 	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
 )
@@ -65,24 +66,29 @@ func checkNewFormat(ctx context.Context, operator *authority.Authority, draft ne
 	if err := operator.Network.CheckFormat(draft.Format); err != nil {
 		return err
 	}
-	if old := callRoll(ctx, operator.Network, operator.Key, nil).tooOldFor(draft); len(old) > 0 {
+	if old := callRoll(ctx, operator.Network, operator.Key, nil).tooOldFor(draft.Records, draft.Format); len(old) > 0 {
 		return fault.WithHint(fault.Usage.Errorf("format %d is too new for the program of %s: %s", draft.Format, units.Count(len(old), "record node"), strings.Join(old, ", ")),
 			"upgrade and restart all record nodes first")
 	}
 	return nil
 }
 
-// checkRunningProgram refuses a draft if the node still runs a program that lacks its format. That program would act on
-// the approval all the same.
+// checkRunningProgram refuses a draft if the node still runs a program that lacks its format. That program would never
+// see the approval.
 func checkRunningProgram(ctx context.Context, node *nodedir.Node, after *network.Network, m signed.Message) error {
 	draft, err := after.OpenDraft(m)
 	if err != nil || draft.Format == 0 {
 		return err
 	}
-	if state, err := recordState(ctx, node); err == nil && !state.Knows(draft) {
+	if state, err := recordState(ctx, node); err == nil && !state.Knows(draft.Format) {
 		return fault.WithHint(fault.Usage.Errorf("format %d is too new for the program that this node runs", draft.Format), "restart the node with this program, and approve again")
 	}
 	return nil
+}
+
+// hasLostFormat reports whether a node of n's epoch refuses the offers that n's members make.
+func hasLostFormat(n *network.Network, s wire.NodeState) bool {
+	return s.Epoch == n.Epoch && s.Admits != 0 && s.Admits < n.Offers()
 }
 
 // formatOutlook says how much room the newest format leaves. The root key may be on a machine that is offline.

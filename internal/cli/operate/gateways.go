@@ -74,6 +74,9 @@ func openToList(ctx context.Context, dir string, changes bool) (*authority.Autho
 	if err == nil {
 		err = operator.Refresh(ctx)
 	}
+	if err == nil {
+		err = operator.CheckCurrent()
+	}
 	if err != nil {
 		return nil, err
 	}

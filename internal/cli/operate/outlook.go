@@ -27,6 +27,8 @@ type outlook struct {
 	Shock     *shock          `json:"shock,omitempty"`
 	Admission *admissionState `json:"admission,omitempty"`
 	InDanger  []inDanger      `json:"in_danger,omitempty"`
+
+	onOldRelays int64 // see [wire.Outlook]
 }
 
 type shock struct {
@@ -87,6 +89,8 @@ func agreedOutlook(answers []wire.Outlook, faulty int) (o outlook) {
 	}
 	fullest := attested(func(a wire.Outlook) int64 { return a.Admitted - a.Limit })
 	o.Admission = &admissionState{Admitted: fullest.Admitted, Limit: fullest.Limit, Bearable: fullest.Bearable}
+
+	o.onOldRelays = attested(func(a wire.Outlook) int64 { return a.OnOldRelays }).OnOldRelays
 
 	braked, named := 0, map[wire.Troubled]int{}
 	var troubled []wire.Troubled

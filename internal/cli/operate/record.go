@@ -99,13 +99,16 @@ func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 		next, _ = given.OpenDraft(*draft) // it was checked with its file
 	}
 	incoming := network.Lists(next.Records, self)
-	if node.Network != nil && (node.Network.ID != given.ID || given.Follow(node.Network.EpochCertificates(epoch.First)...) != nil) {
+	if node.Network != nil && (!given.Is(node.Network) || given.Follow(node.Network.EpochCertificates(epoch.First)...) != nil) {
 		return fault.Usage.Errorf("this record node belongs to the network %s, and %s is of another", node.Network.ID.Short(), file)
 	}
 	if !incoming && file != node.NetworkPath() && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {
 		return fault.Usage.Errorf("%s: %s is not a record node of the network %q", file, self.Short(), given.Name)
 	}
-	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() { // write only a change, so that a node starts on a full disk
+	if node.Network != nil {
+		_ = given.Recall(node.Network.First().Offers()) // it fails only to store, and given is stored below
+	}
+	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() || node.Network.First().Offers() < given.First().Offers() { // write only a change, so that a node starts on a full disk
 		node.Network = given.Newest()
 		if _, err := nodedir.Edit(ctx, node.Dir, func(stored *nodedir.Node) error { stored.Network = node.Network; return nil }); err != nil {
 			return fmt.Errorf("%s: %w", file, err)

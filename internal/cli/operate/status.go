@@ -122,6 +122,9 @@ func networkStatusCommand() *cobra.Command {
 		}
 		status := summarize(callRoll(cmd.Context(), n.Newest(), key, pending), survey)
 		status.outlook = askOutlook(cmd.Context(), n.Newest(), key, status.Records)
+		if status.Admission != nil {
+			status.Room = admission.RoomIn(status.Format, survey.Roster, survey.Promised, status.onOldRelays)
+		}
 		status.Gateways = probeGateways(cmd.Context(), n)
 		if err := output.For(cmd).Result("network", status, status.text(*listRelays)); err != nil {
 			return err

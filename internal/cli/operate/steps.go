@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -125,9 +126,9 @@ func at(stage wire.Stage) func(wire.NodeState) bool {
 
 func answers(s wire.NodeState) bool { return s.Stage != "" }
 
-// tooOldFor names the nodes of a draft that answer, and don't know its format.
-func (r rollCall) tooOldFor(draft network.Epoch) []string {
-	return r.those(draft.Records, func(s wire.NodeState) bool { return answers(s) && !s.Knows(draft) })
+// tooOldFor names the peers that answer, and don't know a format.
+func (r rollCall) tooOldFor(peers []network.Peer, format delivery.Format) []string {
+	return r.those(peers, func(s wire.NodeState) bool { return answers(s) && !s.Knows(format) })
 }
 
 // awaitedHandover returns the step to take if too few nodes of an epoch are able to hand the record over to a draft.
@@ -157,14 +158,20 @@ func (r rollCall) steps() []string {
 	stopped, unreached := r.silent(staying)
 	add(stopped, "start %s"+replace)
 	add(unreached, unanswered+replace)
-	if r.draft != nil {
-		approved := func(s wire.NodeState) bool { return s.Draft != nil && s.Draft.Hash() == r.draft.Hash() }
+	add(r.those(nodes, func(s wire.NodeState) bool { return hasLostFormat(r.net, s) }),
+		"start %s once with `baton record run --network` and the file that `baton network init` made: an older program has dropped the format from its copy")
+	if r.draft == nil {
+		add(r.tooOldFor(nodes, r.net.Offers()), fmt.Sprintf("upgrade and restart %%s, which can't take part in the network's format %d", r.net.Offers()))
+	} else {
+		counts := func(s wire.NodeState) bool { return s.Knows(r.net.Offers()) }
+		approved := func(s wire.NodeState) bool { return s.Draft != nil && s.Draft.Hash() == r.draft.Hash() && counts(s) }
 		if lacking := r.net.Size().Closers(r.next.Rival) - len(r.those(nodes, approved)); lacking > 0 {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
 		}
-		add(r.tooOldFor(r.next), fmt.Sprintf("upgrade and restart %%s, which can't take part in the draft's format %d", r.next.Format))
-		steps = append(steps, r.awaitedHandover(r.net, r.draft.Hash(), wire.NodeState.CanHandOver)...)
+		format := r.net.OffersAfter(r.next)
+		add(r.tooOldFor(r.next.Records, format), fmt.Sprintf("upgrade and restart %%s, which can't take part in the draft's format %d", format))
+		steps = append(steps, r.awaitedHandover(r.net, r.draft.Hash(), func(s wire.NodeState) bool { return s.CanHandOver() && counts(s) })...)
 		add(r.those(slices.Concat(nodes, r.outside(r.next.Records)), func(s wire.NodeState) bool { return s.Trouble != "" && approved(s) }),
 			"mend the disk of %s: until a node can write, neither it nor its approval counts for the change")
 		for _, peer := range r.astray {
@@ -174,9 +181,11 @@ func (r rollCall) steps() []string {
 		add(stopped, "start the new node %s with `baton record run --network` and the draft's file; if it runs, a firewall turns calls to its port away")
 		add(unreached, unanswered)
 		add(r.those(r.outside(r.next.Records), at(wire.Retired)), "start the new node %s again, with `baton record run --network` and the draft's file")
-		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
+		add(r.those(r.outside(r.next.Records), func(s wire.NodeState) bool { return s.Stage == wire.Copying && counts(s) }), "wait while %s copies the record from the nodes that have approved")
 	}
-	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })
+	serving := r.those(nodes, func(s wire.NodeState) bool {
+		return s.Stage == wire.Serving && s.Epoch == r.net.Epoch && s.Knows(r.net.Offers())
+	})
 	// A node erases its key only when it has seen a quorum take over, whether or not that quorum is up just now.
 	add(r.those(r.former(), func(s wire.NodeState) bool { return s.KeyErased }), "switch off %s, which has erased its key, and destroy the backups of that key")
 	withKey := r.those(r.former(), func(s wire.NodeState) bool { return answers(s) && !s.KeyErased })

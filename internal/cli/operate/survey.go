@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -69,19 +70,23 @@ func openHome(ctx context.Context) (*home.Home, error) {
 	return home.Peek(dir)
 }
 
-// A troubleError is a node's own account of why it can't write, which says more than its refusals.
+// A troubleError is a node's own account of why it can't serve, which says more than its refusals.
 type troubleError string
 
 func (e troubleError) Error() string { return string(e) }
 
 // serves returns nil if a record node says that it can vote and write.
-func serves(ctx context.Context, client *transport.Client, peer network.Peer) error {
+func serves(ctx context.Context, client *transport.Client, n *network.Network, peer network.Peer) error {
 	state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{})
-	return cmp.Or(err, checkState(peer, state))
+	return cmp.Or(err, checkState(n, peer, state))
 }
 
-func checkState(peer network.Peer, state wire.NodeState) error {
+func checkState(n *network.Network, peer network.Peer, state wire.NodeState) error {
 	switch {
+	case !state.Knows(n.Offers()):
+		return transport.Blame(peer, troubleError(fmt.Sprintf("its program is too old for the network's format %d", n.Offers())))
+	case hasLostFormat(n, state):
+		return transport.Blame(peer, troubleError(fmt.Sprintf("its copy of the network's file lacks format %d", n.Offers())))
 	case state.Trouble != "":
 		return transport.Blame(peer, troubleError(printable.Text(wire.Shown(state.Trouble))))
 	case state.Stage == wire.Serving:
@@ -103,7 +108,7 @@ func stageText(stage wire.Stage) string {
 // recordHealth asks the record node that runs from node's folder on this machine.
 func recordHealth(ctx context.Context, node *nodedir.Node) error {
 	state, err := recordState(ctx, node)
-	switch err = cmp.Or(err, checkState(node.Local(), state)); {
+	switch err = cmp.Or(err, checkState(node.Network.Newest(), node.Local(), state)); {
 	case err != nil:
 		return err
 	case state.CutOff:
@@ -146,7 +151,7 @@ func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (fo
 	var group sync.WaitGroup
 	unready := make([]error, len(n.Records))
 	for i, peer := range n.Records {
-		group.Go(func() { unready[i] = cmp.Or(serves(ctx, client, peer), RecordReady(ctx, client, peer)) })
+		group.Go(func() { unready[i] = cmp.Or(serves(ctx, client, n, peer), RecordReady(ctx, client, peer)) })
 	}
 	seeking, found := context.WithCancel(ctx)
 	defer found()

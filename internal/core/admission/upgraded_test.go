@@ -50,3 +50,19 @@ func TestFormat3GetsOnlyTheRoomOfUpgradedRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestOldRelaysHideNoMissingRoom(t *testing.T) {
+	list := relays(slices.Repeat([]int64{1e9}, 8)...)
+	for i := 2; i < len(list); i++ {
+		list[i].OnlyUpTo = delivery.Format2
+	}
+	r := roster.New(list)
+	for format, missing := range map[delivery.Format]bool{2: false, 3: true} {
+		o := offer(1, 8e8)
+		o.Format = format
+		g := gateWith(o)
+		if room := admission.RoomIn(delivery.Format3, r, g.Stored(), g.OnOldRelays(r, delivery.Format3)); room.Missing > 0 != missing {
+			t.Errorf("two upgraded relays of eight, and a delivery of format %d: %+v", format, room)
+		}
+	}
+}

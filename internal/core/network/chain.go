@@ -29,6 +29,7 @@ type place struct {
 	holder   atomic.Pointer[Holder]
 	gateways atomic.Pointer[signedGateways]
 	web      atomic.Pointer[signedGateways]
+	recalled atomic.Int64 // see [Network.Recall]
 }
 
 // A Holder is where a program keeps its network's file.
@@ -146,7 +147,7 @@ func (n *Network) checkSame(cert EpochCertificate) error {
 // Along verifies a whole chain, which must agree with all that n knows, and returns the chain's last epoch. The
 // result knows no later epoch, and n is not changed.
 func (n *Network) Along(certs []EpochCertificate) (*Network, error) {
-	last := n.First().withoutChain()
+	last := n.stored()
 	for _, cert := range certs {
 		if err := last.add(cert); err != nil {
 			return nil, err

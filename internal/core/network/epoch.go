@@ -72,6 +72,9 @@ func (n *Network) Hash() digest.Hash {
 	return digest.Sum("first epoch", parts...)
 }
 
+// Is reports whether other is the same network, in any epoch. An id alone does not show that, since anyone can put one in a file.
+func (n *Network) Is(other *Network) bool { return n.First().Hash() == other.First().Hash() }
+
 // Root returns the key that signs invites, withdrawals and the next epoch.
 func (n *Network) Root() identity.ID { return cmp.Or(n.body.Root, n.ID) }
 

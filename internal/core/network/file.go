@@ -111,7 +111,7 @@ func (n *Network) Marshal() []byte { return n.MarshalWithDraft(nil) }
 
 // MarshalWithDraft adds a draft of the next epoch, unless that is nil.
 func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
-	f := file{Format: plainFormat, Network: n.First()}
+	f := file{Format: plainFormat, Network: n.stored()}
 	for _, cert := range n.EpochCertificates(epoch.First) {
 		f.Format, f.Epochs = chainFormat, append(f.Epochs, codec.Encode(cert))
 	}
@@ -145,7 +145,7 @@ type bare Network
 
 // MarshalCBOR encodes the first epoch, and the chain up to n.
 func (n *Network) MarshalCBOR() ([]byte, error) {
-	return codec.Encode(chained{(*bare)(n.First()), n.EpochCertificates(epoch.First)}), nil
+	return codec.Encode(chained{(*bare)(n.stored()), n.EpochCertificates(epoch.First)}), nil
 }
 
 // UnmarshalCBOR makes n the first epoch of a checked chain.

@@ -1,8 +1,6 @@
 package network
 
 import (
-	"cmp"
-
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -15,7 +13,45 @@ const formatField = 1
 
 // Offers returns the format of the offers that this program makes in n's epoch, and the newest that it admits.
 func (n *Network) Offers() delivery.Format {
-	return min(cmp.Or(n.Format, delivery.Format2), delivery.NewestFormat)
+	return min(max(n.Format, n.began(), delivery.Format2), delivery.NewestFormat)
+}
+
+// OffersAfter returns the format that is in force once draft has followed n.
+func (n *Network) OffersAfter(draft Epoch) delivery.Format { return max(n.Offers(), draft.Format) }
+
+// began returns the first epoch's format, or 0.
+func (n *Network) began() delivery.Format {
+	first := n.First()
+	return max(first.Format, delivery.Format(first.recalled.Load()))
+}
+
+// Recall stores that the network began with a format, if this copy of its file has an earlier one. A program that
+// did not know the format drops it from the file. Nobody has signed it, so the caller must trust its source.
+func (n *Network) Recall(format delivery.Format) error {
+	n.mu.Lock() // as in [Network.keepGateways]
+	defer n.mu.Unlock()
+	if next := n.next.Load(); next != nil {
+		return next.Recall(format)
+	}
+	first := n.First()
+	if format <= first.Offers() || format > delivery.NewestFormat {
+		return nil
+	}
+	before := first.recalled.Swap(int64(format))
+	if h := first.holder.Load(); h != nil {
+		if err := (*h).Keep(n); err != nil {
+			first.recalled.Store(before)
+			return err
+		}
+	}
+	return nil
+}
+
+// stored returns the first epoch as a file or an invite has it.
+func (n *Network) stored() *Network {
+	first := n.First().withoutChain()
+	first.Format = n.began()
+	return first
 }
 
 // Optional implements [signed.Extended].

@@ -84,10 +84,15 @@ type NodeState struct {
 	KeyErased bool `cbor:",omitempty"`
 	// Format is the newest that the node's program knows. Programs before format 3 state none.
 	Format delivery.Format `cbor:",omitempty"`
+	// Admits is the newest format of which the node admits offers, or 0 if its program does not say.
+	Admits delivery.Format `cbor:",omitempty"`
 }
 
-// Knows reports whether the node's program knows the format that a draft turns on, if there is any.
-func (s NodeState) Knows(draft network.Epoch) bool { return s.Format >= draft.Format }
+// Knows reports whether the node's program knows a format. A node counts for nothing in a network whose format it
+// does not know, since it leaves out the records that it can't read.
+func (s NodeState) Knows(format delivery.Format) bool {
+	return max(s.Format, delivery.Format2) >= format
+}
 
 // CanHandOver reports whether the next epoch could take the record from a node in this state.
 func (s NodeState) CanHandOver() bool { return s.Stage != "" && s.Trouble == "" && !s.Lacking }

@@ -26,6 +26,8 @@ type Outlook struct {
 	Ago      time.Duration
 	// Admitted is what the live deliveries take on relays, and Limit what admission may promise at three copies.
 	Admitted, Limit int64
+	// OnOldRelays is how much of Admitted lies on relays that get no new deliveries.
+	OnOldRelays int64 `cbor:",omitempty"`
 	// Bearable is what admission would promise if relays churned. It is 0 unless Limit is higher, because admission counts
 	// on the best few volunteers to stay.
 	Bearable int64 `cbor:",omitempty"`

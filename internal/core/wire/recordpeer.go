@@ -73,6 +73,8 @@ type SumsRequest struct {
 type SumsReply struct {
 	Groups codec.List[BucketGroup] `cbor:"Racks,omitempty"`
 	Open   codec.List[digest.Hash] `cbor:",omitempty"` // for a starting caller: deliveries with open proposals
+	// Began is the format with which the network began, by the node's copy of its file.
+	Began delivery.Format `cbor:",omitempty"`
 }
 
 // A BucketGroup has the sums of one group's buckets.

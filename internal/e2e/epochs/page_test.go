@@ -3,8 +3,11 @@ package epochs_test
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"baton/internal/core/identity"
 	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
 )
 
@@ -21,5 +24,40 @@ func TestANewRootKeyTakesThePageOut(t *testing.T) {
 		console.Equal(c, "whether it is named once the gateways are signed again", named(), false)
 		c.Do("operator network page --dir $net --address", page)
 		console.Equal(c, "whether it is named again", named(), true)
+	})
+}
+
+// offline runs a command of the operator's on a machine that reaches no node.
+func offline(c console.Console, line string) cluster.Result {
+	c.Node("relay-0").Host.CutOff()
+	defer c.Node("relay-0").Host.Reconnect()
+	return c.Try("relay-0", line)
+}
+
+func TestAnOfflineFolderSignsNothingByWhatMayBeOutOfDate(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
+		const update = "`baton network update"
+		c.Do("operator network page --dir $net --address https://former.example.com/")
+		c.Do("operator network backup --dir $net --out ./backup")
+		c.Do("operator network page --dir $net --address https://present.example.com/")
+		ct.Fails(c, offline(c, "network restore --dir ./vault --from ./backup"), 0)
+		add := "network gateways --dir ./vault --add " + identity.NewKey().ID().String() + "@127.0.0.1:7443 --web wss://gateway.example.com"
+		ct.Fails(c, offline(c, add), 75, "from a backup", update)
+		c.Do("operator network update $record-0/identity/network.json --dir ./vault")
+		ct.Fails(c, offline(c, add), 0)
+		c.Says(offline(c, "network page --dir ./vault").Stdout, "present.example.com")
+
+		ct.Fails(c, offline(c, "network change --dir ./vault --new-key"), 0)
+		for _, node := range c.Records() {
+			c.Try("operator record approve ./vault/next.json --dir $" + node.Name) // the last ones may come too late
+		}
+		c.Await("the new key is in effect", time.Minute, func() bool { return strings.Contains(c.Read("$record-0/identity/network.json"), `"epochs"`) })
+		const invite = "network invite --dir ./vault --user zoe"
+		ct.Fails(c, offline(c, invite), 75, "may have replaced its root key", update)
+		ct.Fails(c, offline(c, "network gateways --dir ./vault"), 75, "may have replaced its root key")
+		c.Do("operator network update $record-0/identity/network.json --dir ./vault")
+		invited := offline(c, invite)
+		ct.Fails(c, invited, 0)
+		c.Do("zoe join", strings.TrimSpace(invited.Stdout))
 	})
 }

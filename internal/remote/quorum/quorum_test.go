@@ -130,7 +130,7 @@ func TestNodesThatKnowNoSuchCallAreToldToUpgrade(t *testing.T) {
 // A relay that took no answer for zero would drain though its open port is needed.
 func TestNodesThatNameNoCopiesAreToldToUpgrade(t *testing.T) {
 	if copies, err := start(t).client.MostCopies(t.Context()); err == nil || !strings.Contains(err.Error(), "upgrade it") {
-		t.Fatalf("%d copies: %v", copies, err)
+		t.Fatalf("%v copies: %v", copies, err)
 	}
 }
 

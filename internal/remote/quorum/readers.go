@@ -52,23 +52,33 @@ func alsoBarring(known, heard record.Readers) record.Readers {
 	return record.AgreedReaders([]record.Readers{known, heard}, 0)
 }
 
-// MostCopies returns the most copies that a delivery in custody has asked for, according to at least one honest node.
-func (c *Client) MostCopies(ctx context.Context) (int, error) {
+// MostCopies returns, for each format, the most copies that a delivery in custody of that format or a later one has
+// asked for, according to at least one honest node.
+func (c *Client) MostCopies(ctx context.Context) (map[delivery.Format]int, error) {
 	c = c.now()
-	var answers []int
+	answers := map[delivery.Format][]int{}
 	err := gather(ctx, c, round[wire.ReadersReply]{
 		what: "ask for how many copies senders have asked", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{}),
 		take: func(_ network.Peer, reply wire.ReadersReply) error {
 			if reply.MostCopies == nil {
 				return errors.New("it does not say; upgrade it")
 			}
-			answers = append(answers, *reply.MostCopies)
+			most := 0
+			for format := delivery.NewestFormat; format > delivery.Format2; format-- {
+				most = max(most, reply.MostCopiesIn[format])
+				answers[format] = append(answers[format], most)
+			}
+			answers[delivery.Format2] = append(answers[delivery.Format2], *reply.MostCopies) // every relay knows it
 			return nil
 		},
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	slices.Sort(answers)
-	return answers[len(answers)-1-c.net.Faulty], nil
+	most := map[delivery.Format]int{}
+	for format, copies := range answers {
+		slices.Sort(copies)
+		most[format] = copies[len(copies)-1-c.net.Faulty]
+	}
+	return most, nil
 }

@@ -46,6 +46,7 @@ type Authority struct {
 
 	keys  map[identity.ID]*identity.Key
 	ahead time.Duration // this machine's clock, of the record nodes'
+	heard bool          // the record nodes have answered [Authority.Refresh]
 	roll  roll
 	read  map[network.Serial]bool // the invites that were asked for
 	whole bool                    // or all of them
@@ -131,7 +132,7 @@ func ReadNetwork(file string) (*network.Network, error) {
 	return n, err
 }
 
-// CheckRoot reports an error if the folder has only the spare key, or an invite key.
+// CheckRoot reports an error if the folder has only the spare key, an invite key, or a root key that may have been replaced.
 func (a *Authority) CheckRoot() error {
 	if a.Delegate {
 		return fault.WithHint(fault.Usage.Errorf("the network does not let the key in %s do that, as of epoch %d", a.Dir, a.Network.Epoch),
@@ -140,8 +141,20 @@ func (a *Authority) CheckRoot() error {
 	if a.Key.ID() != a.Network.Root() {
 		return fault.WithHint(fault.Usage.Errorf("%s holds only the network's spare key", a.Dir), "`baton network change --new-key` gives it a root key")
 	}
-	return nil
+	return a.CheckCurrent()
 }
+
+// CheckCurrent reports an error if the folder has signed a draft with a new root key, and can't learn whether that has
+// taken effect. Nodes would ignore whatever the former key signs.
+func (a *Authority) CheckCurrent() error {
+	if next := a.Draft().Root; a.heard || next == (identity.ID{}) || next == a.Network.Root() {
+		return nil
+	}
+	return fault.WithHint(fault.Later.Errorf("the record nodes don't answer, and the draft in %s may have replaced its root key", a.Dir), offlineHint)
+}
+
+// offlineHint says how a folder learns what it can't ask.
+const offlineHint = "on an offline machine, first give this folder a record node's present identity/" + NetworkFile + " with `baton network update FILE --dir DIR`"
 
 // An Issued is the operator's note of an invite. It holds no secret.
 type Issued struct {

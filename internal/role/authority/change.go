@@ -40,16 +40,16 @@ func ReadDraft(file string) (*network.Network, *signed.Message, error) {
 	return n, draft, nil
 }
 
-// Adopt makes n adopt the epochs in a file of the same network, and returns the file's.
+// Adopt makes n adopt the epochs and the format in a file of the same network, and returns the file's.
 func Adopt(n *network.Network, file string) (*network.Network, *signed.Message, error) {
 	given, draft, err := ReadDraft(file)
 	if err != nil {
 		return nil, nil, err
 	}
-	if given.First().Hash() != n.First().Hash() {
+	if !given.Is(n) {
 		return nil, nil, fault.Usage.Errorf("%s is of another network than %s", file, n.ID.Short())
 	}
-	return given, draft, n.Learn(given)
+	return given, draft, cmp.Or(n.Learn(given), n.Recall(given.First().Offers()))
 }
 
 // Pending returns the draft that was signed for the next epoch, or nil.
@@ -93,7 +93,7 @@ func (a *Authority) Refresh(ctx context.Context) error {
 	var asking sync.WaitGroup
 	asking.Go(func() {
 		if now, err := follow.AskTime(ctx, a.Network, client); err == nil {
-			a.ahead = time.Since(now)
+			a.ahead, a.heard = time.Since(now), true
 		}
 	})
 	chain.Seek(ctx, client, a.Network)

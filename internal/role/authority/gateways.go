@@ -20,6 +20,26 @@ import (
 // unseenFile exists while the folder has a list of gateways that `baton network gateways` has not shown.
 const unseenFile = "gateways.unseen"
 
+// staleFile exists from a folder's restore until it has been told the network's lists of gateways.
+const staleFile = "gateways.stale"
+
+// NoteFresh notes that the operator's folder in dir, if it is one, has the network's present lists.
+func NoteFresh(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, staleFile)); err != nil { // the folder may be read-only
+		return nil //nolint:nilerr // there is no note to remove
+	}
+	return fault.Local.Wrap(os.Remove(filepath.Join(dir, staleFile)))
+}
+
+// checkFresh reports why the folder may sign no list. A list replaces all earlier ones, so one that is made from a
+// backup's would bring back the gateways and the page that were taken out since.
+func (a *Authority) checkFresh() error {
+	if _, err := os.Stat(filepath.Join(a.Dir, staleFile)); err == nil {
+		return fault.WithHint(fault.Later.Errorf("%s is from a backup, and too few record nodes answer to tell it the present gateways and page", a.Dir), offlineHint)
+	}
+	return nil
+}
+
 // noteUnseenGateways runs before newest is stored. Any command that asks the network may bring a later list.
 func (a *Authority) noteUnseenGateways(newest *network.Network) error {
 	if stored, err := ReadNetwork(filepath.Join(a.Dir, NetworkFile)); err == nil && slices.Equal(stored.Gateways(), newest.Gateways()) && slices.Equal(stored.WebGateways(), newest.WebGateways()) {
@@ -48,7 +68,7 @@ func (a *Authority) SetGateways(gateways []network.Gateway) error {
 	if slices.Equal(gateways, n.Gateways()) && (known == nil || known.Author.ID() == n.Root()) {
 		return a.SeeGateways()
 	}
-	if err := a.CheckRoot(); err != nil {
+	if err := cmp.Or(a.CheckRoot(), a.checkFresh()); err != nil {
 		return err
 	} else if err := n.CheckGateways(gateways); err != nil {
 		return err
@@ -65,7 +85,7 @@ func (a *Authority) SetWeb(gateways []network.Gateway, page string) error {
 	if slices.Equal(gateways, n.WebGateways()) && page == n.Page() && (known == nil || known.Author.ID() == n.Root()) {
 		return nil
 	}
-	if err := cmp.Or(a.CheckRoot(), n.CheckWeb(gateways, page)); err != nil {
+	if err := cmp.Or(a.CheckRoot(), a.checkFresh(), n.CheckWeb(gateways, page)); err != nil {
 		return err
 	}
 	unseen := a.GatewaysUnseen()
@@ -81,7 +101,11 @@ func (a *Authority) SwapGateways(ctx context.Context) chain.Swap {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	return chain.SwapGateways(ctx, client, a.Network)
+	swap := chain.SwapGateways(ctx, client, a.Network)
+	if swap.Answered >= a.Network.Quorum() {
+		_ = NoteFresh(a.Dir) // or else the folder goes on refusing to sign
+	}
+	return swap
 }
 
 // TellGateways is like [chain.TellGateways], for those that answer soon.

@@ -157,10 +157,10 @@ func (a *Authority) hasPlace(path string) bool {
 
 // MarkRestored notes that the folder may be an old copy.
 func (a *Authority) MarkRestored() error {
-	if err := os.Remove(a.originPath()); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(a.originPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fault.Local.Wrap(err)
 	}
-	return nil
+	return fault.Local.Wrap(disk.WriteFile(filepath.Join(a.Dir, staleFile), nil, 0o644))
 }
 
 // unread returns the invites and seats of some notes, of which the roll knows nothing yet.

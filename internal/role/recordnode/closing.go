@@ -34,7 +34,7 @@ type caucus struct {
 func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.states[peer] = state; err != nil {
+	if c.states[peer] = state; err != nil || !state.Knows(c.net.Offers()) {
 		delete(c.states, peer)
 	}
 	node := peer.ID
@@ -46,8 +46,8 @@ func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 
 // ripe reports whether a change of epoch would now pause the network only briefly: enough operators have approved,
 // enough nodes can hand the record over, and the next epoch's nodes answer at their new addresses and know its
-// format. A node that can't write counts toward none of these. Once an honest node has found the change ripe, all
-// nodes follow.
+// format. A node that can't write, or does not know the present format, counts toward none of these. Once an honest
+// node has found the change ripe, all nodes follow.
 func (c *caucus) ripe() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,7 +58,8 @@ func (c *caucus) ripe() bool {
 	prepared := true
 	for _, node := range c.draft.Records {
 		state, up := c.states[node]
-		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared); up && state.Trouble == "" && state.Knows(c.draft.Epoch) {
+		knows := state.Knows(c.net.OffersAfter(c.draft.Epoch))
+		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared && knows); up && state.Trouble == "" && knows {
 			present++
 		}
 	}

@@ -98,6 +98,7 @@ func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network
 	if err != nil {
 		return err
 	}
+	n.recallFormat(net, peer.ID, reply.Began)
 	var request wire.IndexRequest
 	for _, theirs := range reply.Groups {
 		if theirs.Group < 0 || theirs.Group >= wire.BucketGroups {

@@ -10,6 +10,7 @@ import (
 
 func (n *node) serveSums(_ context.Context, from identity.ID, request wire.SumsRequest) (reply wire.SumsReply, _ error) {
 	n.callers.note(from)
+	reply.Began = n.net.First().Offers()
 	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
 		reply.Open = n.live.open()
 	}

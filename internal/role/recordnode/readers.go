@@ -19,7 +19,10 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReadersIDs))
 	}
 	if len(request.Deliveries) == 0 {
-		reply.MostCopies = new(n.live.mostCopies())
+		reply.MostCopies, reply.MostCopiesIn = new(0), n.live.mostCopies()
+		for _, copies := range reply.MostCopiesIn {
+			*reply.MostCopies = max(*reply.MostCopies, copies)
+		}
 	}
 	for _, id := range request.Deliveries {
 		reply.Readers = append(reply.Readers, n.live.readers(id))
@@ -27,12 +30,13 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 	return reply, nil
 }
 
-func (l *liveTable) mostCopies() (most int) {
+func (l *liveTable) mostCopies() map[delivery.Format]int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	most := map[delivery.Format]int{}
 	for _, row := range l.rows {
 		if row.HandedOff {
-			most = max(most, row.Offer.Copies)
+			most[row.Offer.Format] = max(most[row.Offer.Format], row.Offer.Copies)
 		}
 	}
 	return most

@@ -20,14 +20,13 @@ import (
 )
 
 // retire erases the key of a node that has been removed, once a quorum of the newest epoch has taken
-// over and so needs nothing more from it. The node keeps the key in memory until it is switched off.
+// over and shown the record, and so needs nothing more from it. The node keeps the key in memory until it is switched off.
 func (n *node) retire(ctx context.Context, t *tenure) {
 	if !t.net.Ever(func(in *network.Network) bool { return in.IsRecordNode(n.key.ID()) }) {
 		return
 	}
 	for ; ctx.Err() == nil && !n.keyErased.Load(); _ = wait.Sleep(ctx, tick) {
-		// A node answers this only once it has taken over.
-		if _, _, err := n.quorum.Survey(ctx, make([]delivery.ID, 1)); err != nil || n.now() != t.net || n.stage(t) != wire.Retired {
+		if !n.recordIsShown(ctx) || n.now() != t.net || n.stage(t) != wire.Retired {
 			continue
 		}
 		if err := n.dir.EraseKey(); err != nil {
@@ -37,6 +36,14 @@ func (n *node) retire(ctx context.Context, t *tenure) {
 		n.keyErased.Store(true)
 		n.log.Info("this node has retired, and has erased its key: it can be switched off")
 	}
+}
+
+// recordIsShown reports whether a quorum of the newest epoch has taken over, and knows every delivery that this node
+// has in custody.
+func (n *node) recordIsShown(ctx context.Context) bool {
+	var none delivery.ID // so that the nodes are asked in any case. They answer only once they have taken over
+	_, unrecorded, err := n.quorum.Survey(ctx, append(n.live.handedOff(), none))
+	return err == nil && !slices.ContainsFunc(unrecorded, func(id delivery.ID) bool { return id != none })
 }
 
 // Once an epoch is over, its nodes' keys may be stolen, for example from a backup, and used to sign a release. The

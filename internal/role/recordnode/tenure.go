@@ -165,7 +165,8 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 func (n *node) stateIn(t *tenure) wire.NodeState {
 	state := wire.NodeState{
 		Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText(),
-		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(), Format: delivery.NewestFormat,
+		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(),
+		Format: delivery.NewestFormat, Admits: t.net.Offers(),
 	}
 	if d := t.draft.Load(); d != nil {
 		state.Draft = &d.signed
@@ -210,6 +211,8 @@ func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handle
 	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
 		if !n.tenure.Load().admits(from) {
 			return none, wire.Forbidden.Refuse("the call is for record nodes only")
+		} else if err := n.checkPeerKnows(ctx); err != nil {
+			return none, err
 		}
 		return serve(ctx, from, request)
 	}

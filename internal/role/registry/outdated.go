@@ -9,6 +9,9 @@ import (
 	"baton/internal/core/wire"
 )
 
+// format returns that of the network's new deliveries.
+func (s *Service) format() delivery.Format { return s.config.Node.Network.Newest().Offers() }
+
 // onlyUpTo returns the [roster.Relay.OnlyUpTo] of the relay that makes a request.
 func onlyUpTo(request context.Context) delivery.Format {
 	if format := transport.CallersFormat(request); format < delivery.NewestFormat {

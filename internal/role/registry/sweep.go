@@ -18,6 +18,9 @@ func (s *Service) sweepLoop(ctx context.Context) {
 		if s.config.Promised != nil {
 			s.promised.Store(s.config.Promised(s.Roster()))
 		}
+		if s.config.OnOldRelays != nil {
+			s.onOldRelays.Store(s.config.OnOldRelays(s.Roster()))
+		}
 	}
 }
 

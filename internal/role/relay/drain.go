@@ -223,9 +223,19 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 	}
 	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	copies, err := r.records.MostCopies(call)
+	most, err := r.records.MostCopies(call)
 	// Without the record nodes, the relay can't know how many copies deliveries ask for, or who else drains.
-	return err != nil || placement.CheckAnsweringPorts(copies, r.follower.Roster(), r.silence(ctx)) != nil
+	return err != nil || portsAreTooFew(most, r.follower.Roster(), r.silence(ctx))
+}
+
+// portsAreTooFew reports whether the relays that know some format have too few open ports for its most copies.
+func portsAreTooFew(most map[delivery.Format]int, relays *roster.Roster, silent func(identity.ID) bool) bool {
+	for format, copies := range most {
+		if placement.CheckAnsweringPorts(copies, relays.Taking(format), silent) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // lotsLeft returns how many lots the drain still waits for. Missing lots count if the relay leaves for good, since

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,7 +16,10 @@ import (
 // Each of these files holds the network's file together with a draft of the next epoch.
 const (
 	approvedFile = "approved.json"
-	closedFile   = "closed.json"
+	// approvedFormatFile is for a draft that turns a format on. A program that lacks the format would close for it
+	// too early, and does not look here.
+	approvedFormatFile = "approved-format.json"
+	closedFile         = "closed.json"
 )
 
 // rescueFile has the hash of the draft that was last approved as a rescue.
@@ -78,11 +82,20 @@ func (n *Node) recall(ask storeAsker) {
 // Approve notes that a record node's operator wants draft to follow the epoch after.
 // The node may be running.
 func (n *Node) Approve(after *network.Network, draft signed.Message) error {
-	return disk.WriteFile(identityPath(n.Dir, approvedFile), after.MarshalWithDraft(&draft), 0o644)
+	name, other := approvedFile, approvedFormatFile
+	if next, err := after.OpenDraft(draft); err == nil && next.Format != 0 {
+		name, other = other, name
+	}
+	if err := forget(identityPath(n.Dir, other)); err != nil {
+		return err
+	}
+	return disk.WriteFile(identityPath(n.Dir, name), after.MarshalWithDraft(&draft), 0o644)
 }
 
 // Approved returns the approved draft of the next epoch, or nil.
-func (n *Node) Approved() *signed.Message { return n.read(identityPath(n.Dir, approvedFile)) }
+func (n *Node) Approved() *signed.Message {
+	return cmp.Or(n.read(identityPath(n.Dir, approvedFile)), n.read(identityPath(n.Dir, approvedFormatFile)))
+}
 
 // SetRescue notes whether the node's operator wants the change to draft to go on with the fewest nodes.
 func (n *Node) SetRescue(draft digest.Hash, wanted bool) error {
