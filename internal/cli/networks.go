@@ -33,7 +33,10 @@ func addOnFlag(root *cobra.Command) {
 		found := slices.DeleteFunc(slices.Clone(all), func(n baton.Identity) bool {
 			return !slices.Contains([]string{n.NetworkName, n.Network.Short(), n.Network.String()}, wanted)
 		})
-		if len(found) != 1 {
+		if len(found) > 1 && found[0].Network == found[1].Network { // an earlier release let a second network with one id in
+			return fault.WithHint(fault.Usage.Errorf("%d of this home's networks have the id %s", len(found), found[0].Network.Short()),
+				"leave out --on, and set "+home.Variable+" to "+output.NewPath(found[0].Home).Shown()+" or to "+output.NewPath(found[1].Home).Shown())
+		} else if len(found) != 1 {
 			return fault.WithHint(fault.Usage.Errorf("%d of this home's networks are called %.80q", len(found), wanted), "give one of these: "+onFlags(all))
 		}
 		cmd.SetContext(home.WithDir(cmd.Context(), found[0].Home))

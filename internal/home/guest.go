@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/system/disk"
 )
+
+const visitLock = "visit.lock"
 
 // Guest reports whether the home has only used links, and has no invite. It can
 // receive and sign, and `baton join` makes it a member under the same id.
@@ -57,14 +60,10 @@ func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Ne
 // Heed refuses a link of another network. Otherwise it adopts what the link says of later epochs, and of whom to
 // ask for them.
 func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
-	if h.Network.FileHash() != link.File {
+	if !h.knowsFile(link.File) {
 		return fmt.Errorf("%w than %q", ErrOtherNetwork, h.Network.Name)
 	}
-	net, err := networkOf(ctx, link, h.Network)
-	if err != nil {
-		return err
-	}
-	if err := h.Network.Learn(net); err != nil {
+	if err := h.Network.Learn(cmp.Or(link.Network, h.Network)); err != nil {
 		return fmt.Errorf("the link's record nodes: %w", err)
 	}
 	h.linked.Store(&link.Locator)
@@ -99,7 +98,7 @@ func (h *Home) found(giveKey func() error) error {
 	if err := disk.MkdirAll(dir, privateFolder); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	endTurn, err := disk.AwaitLock(h.path("visit.lock")) // receives of several links may start at once
+	endTurn, err := disk.AwaitLock(h.path(visitLock)) // receives of several links may start at once
 	if err != nil {
 		return err
 	}
