@@ -228,12 +228,19 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 	for deputy := range s.outline.deputies {
 		delete(own, deputy)
 	}
-	if common = sum(s.frame().common); delivered {
+	return withState(sum(s.frame().common), delivered), own
+}
+
+// VersionAsRecipient returns the version of [Set.SeenAsRecipient].
+func (s *Set) VersionAsRecipient(reader identity.ID) digest.Hash {
+	return SliceVersion(withState(digest.Hash{}, s.Summary().State == Delivered), s.SeenAsRecipient(reader).Sum())
+}
+
+func withState(common digest.Hash, delivered bool) digest.Hash {
+	if common[0] = 0; delivered {
 		common[0] = deliveredMark
-	} else {
-		common[0] = 0
 	}
-	return common, own
+	return common
 }
 
 // deliveredMark is the first byte of a slice's version while the delivery is delivered.

@@ -10,6 +10,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -244,6 +245,35 @@ func TestARepeatedReadOfABatchSeesHerRemoval(t *testing.T) {
 		time.Sleep(time.Second) // for the node that is not in the quorum
 		if _, err := batch.Read(t.Context(), d.ID); !fault.NotFound.Has(err) {
 			t.Errorf("the read goes by the old replies: %v", err)
+		}
+	})
+}
+
+func TestAFormerDeputyGetsNothingBesideHerSlice(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		check(t, n.propose(d, d.Name(dora), d.Name(n.carol)))
+		time.Sleep(time.Second) // for the node that is not in the quorum
+		check(t, n.as(dora).Propose(t.Context(), d.ID, []signed.Message{d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Keep: 2 * time.Hour}) })}, nil))
+		check(t, remove())
+		time.Sleep(time.Second)
+		version := func() digest.Hash {
+			return must(call(n, dora.Key, 0, wire.RecordList, wire.ListRequest{Versions: true}))(t).Versions[0]
+		}
+		before := version()
+		n.interrupted(d, d.Name(n.User("erin", 0)))
+		if shown := must(call(n, dora.Key, 0, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Open: true}))(t); len(shown.Entries) == 0 || len(shown.Open) > 0 {
+			t.Errorf("she is shown %d entries, and %d unfinished edits", len(shown.Entries), len(shown.Open))
+		}
+		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0)
+		if version() != before {
+			t.Error("another's receipt changes her version")
+		}
+		n.writeTo(d, d.Entries(d.Collect(dora)), 0)
+		if version() == before {
+			t.Error("her own statement leaves her version as it was")
 		}
 	})
 }

@@ -42,9 +42,9 @@ func (t *txn) putSummaries(set *record.Set) {
 func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListReply, error) {
 	return query(s, func(tx *bolt.Tx) (page wire.ListReply, _ error) {
 		if request.Known != nil {
-			page.Same = request.Known.Same(wire.SumList(listed(tx, party, wire.ListRequest{Versions: true})))
+			page.Same = request.Known.Same(wire.SumList(s.listed(tx, party, wire.ListRequest{Versions: true})))
 		}
-		for id, version := range listed(tx, party, request) {
+		for id, version := range s.listed(tx, party, request) {
 			if page.Same.Has(id) {
 				continue
 			} else if request.Versions {
@@ -59,7 +59,7 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 }
 
 // listed yields the deliveries of party that request asks for, with their versions if it asks for those.
-func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[delivery.ID, digest.Hash] {
+func (s *store) listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[delivery.ID, digest.Hash] {
 	prefix := request.Prefix
 	return func(yield func(delivery.ID, digest.Hash) bool) {
 		former := formerlyManaged(tx, party)
@@ -74,13 +74,14 @@ func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[
 				continue
 			}
 			var version digest.Hash
-			if summed {
+			switch {
+			case !request.Versions:
+			case removed:
+				version = s.formerDeputysVersion(tx, delivery.ID(id), party)
+			case summed:
 				version = digest.Hash(row[1+rootStart:])
-			} else if request.Versions {
+			default:
 				version = versionIn(tx, id, party)
-			}
-			if removed { // her cached copy of the whole record must not pass for her slice
-				version = digest.Sum("former deputy", version[:])
 			}
 			if !yield(delivery.ID(id), version) {
 				return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
 
 	bolt "go.etcd.io/bbolt"
@@ -48,6 +49,17 @@ func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash)
 	}
 	copy(version[:], tx.Bucket(indexBucket).Get(id))
 	return version
+}
+
+// formerDeputysVersion returns the version of her slice. Her rows have that of the whole record, which would tell her
+// when others act. If the record can't be read, the version is one that no other node gives.
+func (s *store) formerDeputysVersion(tx *bolt.Tx, id delivery.ID, reader identity.ID) (version digest.Hash) {
+	rs, err := s.replicaStateIn(tx, id)
+	if err != nil {
+		rand.Read(version[:])
+		return version
+	}
+	return rs.Set.VersionAsRecipient(reader)
 }
 
 // renewedAtOnce keeps a commit of renewed versions short, since others wait for it.

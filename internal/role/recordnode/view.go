@@ -49,7 +49,7 @@ func (n *node) keepShare(view *wire.ViewReply) {
 }
 
 // show gives a stranger what it gives for a delivery that does not exist, and a
-// recipient its slice.
+// recipient its slice and nothing beside it.
 func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
 	rs, err := n.store.replicaState(request.Delivery)
 	if err != nil {
@@ -66,7 +66,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = rs.Held(n.store.clock.now())
 	}
-	if request.Open && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
+	if request.Open && slice == (identity.ID{}) && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
 		open, err := n.store.withoutDismissed(rs)
 		if err != nil {
 			return reply, nil, err
