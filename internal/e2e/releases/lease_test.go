@@ -5,14 +5,21 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"baton"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/record"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/kit/treetest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 )
 
 func copyOf(t *testing.T, user *cluster.User) *cluster.User {
@@ -75,12 +82,63 @@ func TestAReceiveEndsTheLeaseUnderWhichItWasQueued(t *testing.T) {
 		id, bob := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery, s.User("bob")
 		queued, turn := context.WithTimeout(bob.Context(t.Context()), 5*time.Second)
 		defer turn()
-		var delivery baton.DeliveryID
-		ct.Check(t, delivery.UnmarshalText([]byte(id)))
-		ct.Client(t, bob).Hold(queued, delivery)
+		var held baton.DeliveryID
+		ct.Check(t, held.UnmarshalText([]byte(id)))
+		ct.Client(t, bob).Hold(queued, held)
 		ct.Receive(t, bob, id, manifest)
 		time.Sleep(5 * time.Second)
 		ct.Check(t, ct.Want("released", s.status(id).Released, true))
+	})
+}
+
+// Bob's renewals reach three nodes, which is no quorum, but too many for a release.
+func TestAQueuedDownloadKeepsItsDataWhileItCannotReadTheRecord(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		const timeScale = 60
+		s := newStage(t, timeScale)
+		id, manifest := s.send("--to", "bob", "--expires", "10s")
+		bob := s.User("bob")
+		var held baton.DeliveryID
+		ct.Check(t, held.UnmarshalText([]byte(id)))
+		queued, turn := context.WithCancel(bob.Context(t.Context()))
+		var holding sync.WaitGroup
+		client := ct.Client(t, bob)
+		holding.Go(func() { client.Hold(queued, held) })
+		time.Sleep(2 * time.Second)
+		for _, node := range s.Records()[:2] {
+			node.Host.SetFirewall(func(caller *memnet.Host) memnet.Verdict {
+				return map[*memnet.Host]memnet.Verdict{bob.Host: memnet.Reject}[caller]
+			})
+			ct.Check(t, node.Restart(t.Context())) // which ends the connections that were open
+		}
+		time.Sleep(3 * ct.Lease / timeScale)
+		released := s.status(id).Released
+		for _, node := range s.Records() {
+			node.Host.SetFirewall(nil)
+		}
+		turn()
+		holding.Wait()
+		ct.Check(t, ct.Want("released", released, false))
+		ct.Receive(t, bob, id, manifest)
+	})
+}
+
+func TestWithKeep0NoKeyIsCollectedWithoutALease(t *testing.T) {
+	onStage(t, func(t *testing.T, s stage) {
+		sent, _ := s.send("--to", "bob", "--keep", "0")
+		alice, id := ct.Must(home.Open(s.alice.Home))(t), delivery.ID(ct.Must(digest.Parse(sent))(t))
+		client := front.NewClient(alice.Key)
+		defer client.Close()
+		records, bob := quorum.New(alice.Network, alice.Key, client), s.User("bob")
+		bob.Host.SetLine(memnet.Line{Delay: 100 * time.Millisecond})
+		receiving := bob.Start(t.Context(), "receive", sent, "--out", t.TempDir())
+		var line record.Recipient
+		for deadline := time.Now().Add(time.Minute); line.Statements == 0 && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+			line = ct.Must(records.Read(s.alice.Context(t.Context()), id))(t).Recipients[0]
+		}
+		ct.Check(t, ct.Want("his lease is on record alone", line.Statements == 1 && !line.Collected, true))
+		ct.Check(t, receiving.Wait().Err())
 	})
 }
 

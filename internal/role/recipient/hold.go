@@ -1,6 +1,7 @@
 package recipient
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -81,20 +82,34 @@ func Hold(ctx context.Context, opts Options, paused bool) {
 // A holding is one call of [Hold].
 type holding struct {
 	*session
-	began  time.Time
-	paused bool
+	began, tried time.Time // tried is when it last signed a renewal
+	paused       bool
 }
 
 // renew renews the lease. For a short wait it signs nothing, unless the data's deletion is near, or would be once
 // another receive has signed for the user.
-func (h *holding) renew(ctx context.Context) (err error) {
-	if h.record, err = h.Records.Read(ctx, h.Delivery); err != nil {
-		return err
-	} else if h.me, err = h.ownEntry(h.record); err != nil || h.me.Revoked || h.released() {
-		return err
-	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.deletionNear(ctx) {
-		return nil
+//
+// While no quorum answers, it goes by its last read. A renewal that reaches too few nodes to be read still keeps them
+// from voting for the release.
+func (h *holding) renew(ctx context.Context) error {
+	known, unread := h.Records.Read(ctx, h.Delivery)
+	if unread == nil {
+		h.record = known
+	} else if h.record == nil || !fault.Later.Has(unread) || time.Since(h.tried) < record.LeaseDuration(h.Home.Network)/30 {
+		return unread
 	}
+	me, err := h.ownEntry(h.record)
+	me.NextSeq = max(me.NextSeq, h.me.NextSeq)
+	if h.me = me; err != nil || h.me.Revoked || h.released() {
+		return cmp.Or(unread, err)
+	} else if time.Since(h.began) < firstLook && !h.needsLeaseAtOnce(ctx, h.record) {
+		return unread
+	}
+	h.tried = time.Now()
+	return cmp.Or(h.sign(ctx), unread)
+}
+
+func (h *holding) sign(ctx context.Context) error {
 	if h.paused {
 		return h.signHold(ctx, h.download.PausedMark(), 0)
 	}
@@ -113,12 +128,11 @@ func (s *session) agreed() *record.Record {
 	return s.record
 }
 
-// deletionNear reports whether the data may be deleted within one lease's time, unless progress is signed. The
-// session must be confirmed.
-func (s *session) deletionNear(ctx context.Context) bool {
-	r, timeout := s.agreed(), record.LeaseDuration(s.Home.Network)
-	awaited := s.me.Pending() && s.me.Team == ""
-	if !awaited && r.Keep < timeout { // another's receipt may be the last
+// needsLeaseAtOnce reports whether, by r, the data may be deleted within one lease's time unless progress is signed.
+// With a short keep period that is always so, since another receive with the user's key may sign the last receipt.
+func (s *session) needsLeaseAtOnce(ctx context.Context, r *record.Record) bool {
+	timeout := record.LeaseDuration(s.Home.Network)
+	if r.Keep < timeout {
 		return true
 	}
 	near := func(end time.Time) bool {
@@ -141,14 +155,23 @@ func (s *session) signHold(ctx context.Context, mark digest.Hash, ago time.Durat
 	return s.Records.Write(ctx, s.Delivery, progress, s.failure(s.me.Failure, s.me.Time))
 }
 
-// keptBriefly reports whether the keep period is shorter than a lease. Another receive with the user's key could
-// then get the data deleted soon, by signing the receipt.
-func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
-
-// holdAtOnce takes a lease before the download begins, if the data may be deleted by then.
+// holdAtOnce takes a lease if the data may be deleted before the download has signed any progress. It raises r.held
+// after the first try. The session must be confirmed.
 func (r *intake) holdAtOnce(ctx context.Context) {
-	for due := r.keptBriefly() || r.deletionNear(ctx); due; {
+	for due := r.needsLeaseAtOnce(ctx, r.agreed()); due; {
 		err := r.signHold(ctx, r.download.Mark(false), 0)
-		r.leased, due = err == nil, fault.Later.Has(err) && wait.Sleep(ctx, reportEvery) == nil
+		r.leased = err == nil
+		r.held.Raise()
+		due = fault.Later.Has(err) && wait.Sleep(ctx, reportEvery) == nil
+	}
+	r.held.Raise()
+}
+
+// beginReports starts the reporter. If the data may be deleted soon, it returns only once the lease has been asked for,
+// so that nothing is collected or fetched without it.
+func (r *intake) beginReports(ctx context.Context) {
+	waits := r.needsLeaseAtOnce(ctx, r.record)
+	if r.reporter.spawn(r.report); waits {
+		r.held.Await(ctx) // if ctx has ended, the next step says so
 	}
 }

@@ -78,6 +78,7 @@ type intake struct {
 
 	reporter *tasks
 	begun    wait.Signal // tells the reporter that the download begins
+	held     wait.Signal // see [intake.holdAtOnce]
 	leased   bool        // this run has put progress on record
 	lastStep int         // that it has reported
 	opened   atomic.Bool // the destination has passed its checks
@@ -95,13 +96,13 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &intake{transfer: t, reread: func() int64 { return 0 }, reporter: newTasks(ctx), begun: wait.NewSignal()}
+	r := &intake{transfer: t, reread: func() int64 { return 0 }, reporter: newTasks(ctx), begun: wait.NewSignal(), held: wait.NewSignal()}
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
 	defer r.close()
 	if !r.released() {
-		r.reporter.spawn(r.report)
+		r.beginReports(ctx)
 	}
 	if err := s.loadLotRoots(ctx); err != nil {
 		return Result{}, err
