@@ -23,6 +23,10 @@ func TestAReceiptSaysThatItCameFromABrowser(t *testing.T) {
 	ct.Fails(t, alice.Run(t.Context(), append(sending, "--browser", "--keep", "23h")...), 2, "--keep 1d")
 	ct.Fails(t, alice.Run(t.Context(), append(sending, "--browser-page", "http://files.example.com")...), 2, "https://")
 	sent := issue(t, alice, append(sending, "--browser")...)
+	takesTheDay := func() {
+		ct.Fails(t, alice.Run(t.Context(), "expire", sent.Delivery, "--keep", "23h"), 2, "a browser can't sync")
+	}
+	takesTheDay()
 	north := sent.link(t, "North")
 	if !strings.HasPrefix(north.Secret, c.Page+"#") || north.Page != c.Page || issue(t, alice, append(sending, "--browser")...).link(t, "North") != north {
 		t.Errorf("the link is %s, or a rerun has another", north.Secret)
@@ -42,6 +46,7 @@ func TestAReceiptSaysThatItCameFromABrowser(t *testing.T) {
 		}
 	}
 
+	takesTheDay()
 	shown := []string{"used in a browser at " + c.Page, "used in a browser at " + ownPage, "not that they were synced"}
 	says(t, "the status", succeed(t, alice, "status", sent.Delivery).Stdout, shown...)
 	proof := filepath.Join(dir, "proof")

@@ -3,6 +3,7 @@ package versions_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 	"baton/internal/home"
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/lies/front"
 	"baton/internal/remote/quorum"
 )
@@ -162,6 +165,47 @@ func TestACorrectionFollowsALongerTermOfTheReplacedVersionUntilItsHandoff(t *tes
 			})
 		})
 	}
+}
+
+func TestACorrectionMissesNoTermThatComesJustBeforeItsHandoff(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, far := s.send("--to", "bob"), *s.alice
+		s.correct()
+		far.Home, far.Host = s.TempDir(), cluster.NewHost()
+		ct.Check(s, os.CopyFS(far.Home, os.DirFS(s.alice.Home)))
+		far.Host.SetLine(memnet.Line{Delay: 300 * time.Millisecond})
+		sending := far.Start(s.Context(), "send", s.reel, "--replaces", v1.id)
+		v2, days := s.awaitUpload(), 1
+		for ; s.status(s.alice, v2).State == baton.Uploading; time.Sleep(200 * time.Millisecond) {
+			days++
+			s.edit("expire", v1.id, "--keep", fmt.Sprint(days, "d"))
+		}
+		ct.Check(s, sending.Wait().Err())
+		kept := s.recordOf(s.status(s.alice, v2).Delivery).Keep
+		equal(s, fmt.Sprintf("%s is the last term, of %d days, or the one before", kept, days), kept >= time.Duration(days-1)*day, true)
+	})
+}
+
+func TestAnExpireNamesTheVersionWhoseTermsUndoIt(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob", "--expires", "14d")
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		for _, step := range []struct {
+			id, flag, term, other string
+		}{
+			{v1.id, "--expires", "30d", v2.id}, {v2.id, "--expires", "30d", ""}, {v2.id, "--expires", "2d", v1.id}, {v1.id, "--expires", "2d", ""},
+			{v1.id, "--expires", "0", v2.id}, {v1.id, "--expires", "1d", ""}, {v1.id, "--keep", "7d", v2.id}, {v2.id, "--keep", "7d", ""},
+		} {
+			run := s.alice.Run(s.Context(), "expire", step.id, step.flag, step.term)
+			ct.Check(s, run.Err())
+			if step.other == "" {
+				equal(s, "it warns: "+run.Stderr, strings.Contains(run.Stderr, "its own terms"), false)
+			} else {
+				ct.Fails(s, run, 0, "baton expire "+step.other[:12]+" "+step.flag+" ")
+			}
+		}
+	})
 }
 
 func TestACorrectionInheritsEachListOfHoldersByItself(t *testing.T) {

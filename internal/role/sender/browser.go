@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
@@ -54,12 +55,27 @@ func (e Editor) resolvePage(asked string) (page string, err error) {
 	return page, cmp.Or(err, network.CheckPageHost(page, slices.Concat(n.Gateways(), n.WebGateways())...))
 }
 
+var errBrowsersDay = fault.Usage.Errorf("a browser can't sync what it saves, so the delivery must be kept for %s after the receipts", retentionText(DefaultKeep))
+
+// checkBrowsersDay refuses a new keep period, unless it is nil, that takes the day from a link which a browser has used
+// or may use.
+func checkBrowsersDay(known *record.Record, keep *time.Duration) error {
+	if keep == nil || *keep >= min(DefaultKeep, known.Keep) {
+		return nil
+	}
+	for _, line := range known.Recipients {
+		if !line.Revoked && (line.Browser || line.Page != "" && line.Owner == identity.ID{}) {
+			return fault.WithHint(errBrowsersDay, "the link of "+printable.Text(line.Link)+" is for a browser; `baton cancel` deletes the data at once all the same")
+		}
+	}
+	return nil
+}
+
 // checkBrowsers returns why no browser could safely receive a delivery with these terms. It brings the network's list
 // for browsers up to date.
 func (e Editor) checkBrowsers(ctx context.Context, holders roster.Filter, keep time.Duration) error {
 	if keep < DefaultKeep {
-		return fault.WithHint(fault.Usage.Errorf("a browser can't sync what it saves, so the delivery must be kept for %s after the receipts", retentionText(DefaultKeep)),
-			"use --keep "+retentionText(DefaultKeep)+" or more; `baton expire` changes that for a delivery that is sent")
+		return fault.WithHint(errBrowsersDay, "use --keep "+retentionText(DefaultKeep)+" or more; `baton expire` changes that for a delivery that is sent")
 	}
 	err := e.Progress.Retry(ctx, func() error {
 		err := e.Records.CheckPages(ctx)

@@ -62,36 +62,6 @@ func (r *run) checkPromises(ctx context.Context) error {
 	return nil
 }
 
-// followTerms lengthens each period that a correction has inherited, if the replaced version has been given a longer
-// one since. It leaves a period that the user has given to the correction itself.
-func (r *run) followTerms(ctx context.Context) error {
-	if r.replaced == nil {
-		return nil
-	}
-	e := r.editor()
-	replaced, err := e.own(ctx, r.Replaces)
-	if err != nil {
-		return err
-	}
-	known, err := e.own(ctx, r.attempt.id())
-	if err != nil || known.Ended() { // the next write finds out why it has ended
-		return err
-	}
-	left, amended, set := termsLeftBy(replaced), r.attempt.amended(known), r.statedIn(r.attempt)
-	var expires, keep *time.Duration
-	if !set.Expires && !r.stated.Expires && !amended.Expires && longerExpiry(left.Expires, known.Expires) != known.Expires {
-		expires = &left.Expires
-	}
-	if !set.Keep && !r.stated.Keep && !amended.Keep && left.Keep > known.Keep {
-		keep = &left.Keep
-	}
-	if expires == nil && keep == nil {
-		return nil
-	}
-	r.Progress.Warn("delivery " + replaced.ID.Short() + " was given a longer term during the upload, so the new version gets that too")
-	return e.SetTerms(ctx, known.ID, expires, keep)
-}
-
 // certify puts the seal and the certificate on record.
 func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event, error) {
 	r.Log.Debug("the roll call is clean", "holders", len(call.Receipts))

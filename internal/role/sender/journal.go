@@ -62,7 +62,8 @@ type attempt struct {
 	// Edited are the terms that its command asks for, where the offer may have others: in a migrated journal, and after a restart.
 	Edited *terms `cbor:",omitempty"`
 	// Amended is set after a restart. See [attempt.amended].
-	Amended record.Amended `cbor:",omitzero"`
+	Amended  record.Amended `cbor:",omitzero"`
+	Followed followed       `cbor:",omitzero"`
 
 	dir          string // of its journal
 	legacyFields legacyFields

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -24,17 +25,48 @@ import (
 const DefaultKeep = 24 * time.Hour
 
 // SetTerms changes the expiry and the keep period. A nil argument leaves that value as it is. After the handoff,
-// expires counts from now, so a new expiry is never in the past.
+// expires counts from now, so a new expiry is never in the past. It warns of the package's other versions whose terms
+// undo the change.
 func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) error {
-	if expires != nil && *expires < 0 || keep != nil && *keep < 0 {
-		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
-	}
-	known, err := e.live(ctx, id)
+	known, err := e.setTerms(ctx, id, expires, keep)
 	if err != nil {
 		return err
 	}
+	others, err := e.liveVersions(ctx, known)
+	for _, other := range others {
+		how, first, second := "sooner", known, other
+		if other.Number() < known.Number() {
+			how, first, second = "later", other, known
+		}
+		if other.Certificate != nil && (expires != nil && expiresLater(first, second) || keep != nil && first.Keep > second.Keep) {
+			e.Progress.Warn(fmt.Sprintf("version %d of this package has its own terms, and may be deleted %s; `baton expire %s %s` changes those too",
+				other.Number(), how, other.ID.Short(), strings.Join(TermsFlags(expires, keep), " ")))
+		}
+	}
+	return err
+}
+
+// expiresLater reports whether a expires after b, by more than passes between two commands that set the same term.
+func expiresLater(a, b *record.Record) bool {
+	if a.Expires == 0 || b.Expires == 0 {
+		return b.Expires != 0
+	}
+	return !b.ExpiresAt.IsZero() && a.ExpiresAt.Sub(b.ExpiresAt) > min(time.Hour, b.Expires/10)
+}
+
+// setTerms does the work of SetTerms, and returns the record as it is afterwards.
+func (e Editor) setTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) (*record.Record, error) {
+	if expires != nil && *expires < 0 || keep != nil && *keep < 0 {
+		return nil, fault.Usage.Errorf("the times to expire and to keep can't be negative")
+	}
+	known, err := e.live(ctx, id)
+	if err != nil {
+		return nil, err
+	} else if err := checkBrowsersDay(known.Record, keep); err != nil {
+		return nil, err
+	}
 	if known.Admitted.Format == statement.Format1 {
-		return e.replaceTerms(ctx, known, expires, keep)
+		return known.Record, e.replaceTerms(ctx, known, expires, keep)
 	}
 	asked := []string{string(codec.Encode(statement.Amendment{Expires: expires, Keep: keep}))}
 	amendment, _ := signOnce(e.Home, id, statement.Amendment{}.Kind(), asked, known.open.NextSeq, func(p *proposal) error {
@@ -42,13 +74,13 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 		return nil
 	})
 	if err := e.propose(ctx, id, amendment.Statements, nil); err != nil {
-		return err
+		return nil, err
 	}
 	now, err := e.own(ctx, id)
 	if err == nil && !hasTerms(now, expires, keep) {
-		return overtaken(id, "set another term")
+		return nil, overtaken(id, "set another term")
 	}
-	return err
+	return now, err
 }
 
 // TermsFlags returns the flags with which `baton expire` sets those terms that are not nil.
@@ -128,4 +160,45 @@ func (e Editor) replaceTerms(ctx context.Context, known basis, expires, keep *ti
 			return nil
 		}
 	}
+}
+
+// followTerms lengthens each period that a correction has inherited, if the replaced version has been given a longer
+// one since. It leaves a period that the user has given to the correction itself.
+//
+// A send calls it before its handoff and once more afterwards. An `expire` that comes later than that sees the handoff,
+// and warns.
+func (s *send) followTerms(ctx context.Context) error {
+	if s.replaced == nil {
+		return nil
+	}
+	e, a := s.editor(), s.attempt
+	replaced, err := e.own(ctx, s.Replaces)
+	if err != nil {
+		return err
+	}
+	known, err := e.own(ctx, a.id())
+	if err != nil || known.Ended() { // the next write finds out why it has ended
+		return err
+	}
+	left, amended, set := termsLeftBy(replaced), a.amended(known), s.statedIn(a)
+	var expires, keep *time.Duration
+	if !set.Expires && !s.stated.Expires && (!amended.Expires || slices.Contains(a.Followed.Expires, known.Expires)) && longerExpiry(left.Expires, known.Expires) != known.Expires {
+		expires, a.Followed.Expires = &left.Expires, append(a.Followed.Expires, left.Expires)
+	}
+	if !set.Keep && !s.stated.Keep && (!amended.Keep || slices.Contains(a.Followed.Keep, known.Keep)) && left.Keep > known.Keep {
+		keep, a.Followed.Keep = &left.Keep, append(a.Followed.Keep, left.Keep)
+	}
+	if expires == nil && keep == nil {
+		return nil
+	} else if err := s.journal.save(a); err != nil {
+		return err
+	}
+	s.Progress.Warn("delivery " + replaced.ID.Short() + " was given a longer term during the upload, so the new version gets that too")
+	_, err = e.setTerms(ctx, known.ID, expires, keep)
+	return err
+}
+
+// followed are the periods that [send.followTerms] has begun to give a correction. They are no choice of the user's.
+type followed struct {
+	Expires, Keep []time.Duration `cbor:",omitempty"`
 }
