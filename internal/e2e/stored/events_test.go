@@ -38,12 +38,15 @@ func leaveEvents(t *testing.T, c *cluster.Cluster, idx *workIndex) {
 	ct.Fails(t, awaitWithHook(t, c, idx.Awaited), 1)
 }
 
+// receivedMarks has, by archive, how the id of the stored event "received" ends. Earlier releases added nothing there.
+var receivedMarks = map[string]string{"format3-bb3da490.zip": ".79e7edfd3d0b"}
+
 // hooksCatchUp checks that the hook gets each event that it had failed on once, and no other.
-func hooksCatchUp(t *testing.T, c *cluster.Cluster, stored workIndex) {
+func hooksCatchUp(t *testing.T, c *cluster.Cluster, archive string, stored workIndex) {
 	t.Helper()
 	told := func() []string { return strings.Fields(string(ct.Must(os.ReadFile(hook + ".told"))(t))) }
 	ct.Check(t, watchOnce(t, c).Err())
-	ct.Check(t, ct.Want("the watch's events", strings.Join(told(), " "), stored.Untold+".arrived "+stored.Untold+".received"))
+	ct.Check(t, ct.Want("the watch's events", strings.Join(told(), " "), stored.Untold+".arrived "+stored.Untold+".received"+receivedMarks[filepath.Base(archive)]))
 	ct.Check(t, ct.Want("the watch's copies", len(ct.Must(filepath.Glob(filepath.Join(watched, "*", "*", "notes.txt")))(t)), 2))
 
 	ct.Check(t, os.Remove(hook+".told"))

@@ -91,7 +91,7 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 
 			if stored.Revoked != "" {
 				revocationStands(t, c, stored)
-				hooksCatchUp(t, c, stored)
+				hooksCatchUp(t, c, archive, stored)
 			}
 		})
 	}
@@ -181,7 +181,7 @@ func startAtDesk(t *testing.T) *cluster.Cluster {
 }
 
 // restoreAtDesk starts a stored network at the fixed ports, and puts back those of folders that were stored with it.
-func restoreAtDesk[Index workIndex | versionsIndex | choicesIndex](t *testing.T, archive string, folders ...string) (*cluster.Cluster, Index) {
+func restoreAtDesk[Index workIndex | versionsIndex | choicesIndex | unattendedIndex](t *testing.T, archive string, folders ...string) (*cluster.Cluster, Index) {
 	t.Helper()
 	takeDesk(t)
 	stored := ct.Must(zip.OpenReader(archive))(t)
@@ -201,7 +201,7 @@ func restoreAtDesk[Index workIndex | versionsIndex | choicesIndex](t *testing.T,
 }
 
 // storeAtDesk stops a network, and saves it with its index and with folders of the desk.
-func storeAtDesk[Index workIndex | versionsIndex | choicesIndex](t *testing.T, c *cluster.Cluster, archive string, idx Index, folders ...string) {
+func storeAtDesk[Index workIndex | versionsIndex | choicesIndex | unattendedIndex](t *testing.T, c *cluster.Cluster, archive string, idx Index, folders ...string) {
 	t.Helper()
 	for _, node := range c.Nodes() {
 		ct.Check(t, node.Kill())

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/s3test"
 )
 
 // The commits that released each format.
@@ -21,9 +22,13 @@ const (
 	format2Fixes     = "b613c1b"
 	format2Versions  = "9f0f77b"
 	format2Updates   = "f6dab36"
+	format3          = "bb3da490"
 )
 
-func TestMain(m *testing.M) { ct.Main(m) }
+func TestMain(m *testing.M) {
+	defer s3test.StopAll()
+	ct.Main(m)
+}
 
 var building sync.Mutex
 

@@ -22,6 +22,11 @@ func TestUpgradeOfABusyNetworkOfFormat2(t *testing.T) {
 	}
 }
 
+func TestUpgradeOfABusyNetworkOfFormat3(t *testing.T) {
+	t.Parallel()
+	upgradeInTurn(t, buildRelease(t, format3))
+}
+
 func upgradeInTurn(t *testing.T, old string) {
 	c := ct.Start(t, cluster.Options{Binary: old, Relays: 9, Users: []string{"alice", "bob", "carol", "dave"}, TimeScale: 30})
 	l := &legacy{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob")}

@@ -177,7 +177,9 @@ func TestACorrectionMissesNoTermThatComesJustBeforeItsHandoff(t *testing.T) {
 		sending := far.Start(s.Context(), "send", s.reel, "--replaces", v1.id)
 		v2, days := s.awaitUpload(), 1
 		for ; s.status(s.alice, v2).State == baton.Uploading; time.Sleep(200 * time.Millisecond) {
-			days++
+			if days++; days > 200 {
+				s.Fatalf("the send does not end: %s", sending.Stderr())
+			}
 			s.edit("expire", v1.id, "--keep", fmt.Sprint(days, "d"))
 		}
 		ct.Check(s, sending.Wait().Err())
