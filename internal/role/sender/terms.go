@@ -202,3 +202,5 @@ func (s *send) followTerms(ctx context.Context) error {
 type followed struct {
 	Expires, Keep []time.Duration `cbor:",omitempty"`
 }
+
+func (f followed) empty() bool { return len(f.Expires)+len(f.Keep) == 0 }
