@@ -3,7 +3,7 @@
 - Scripts: none
 - Tests: TestACorrectionMissesNoTermThatComesJustBeforeItsHandoff, TestAnExpireNamesTheVersionWhoseTermsUndoIt, TestAReceiptSaysThatItCameFromABrowser
 - State: mended
-- Cost: a correction makes two more reads after its handoff. `expire` reads the package's versions, as `cancel` does. `expire --keep` under a day exits 2 for a delivery with a browser's link
+- Cost: `expire` reads the package's versions, as `cancel` does. `expire --keep` under a day exits 2 for a delivery with a browser's link
 
 Three models found three ways in which data went earlier than its sender meant.
 
@@ -14,6 +14,8 @@ Three models found three ways in which data went earlier than its sender meant.
 | `expire --keep 0` took the day from a browser's link, which `send` refuses | Only the making of a link checked it | `expire` refuses too |
 
 The first report named only the missing look. With that alone the correction would still have kept the first longer period that it saw.
+
+Following every change before the handoff was tried first. A stream of changes could then keep outdating the roll call (reasoned), so all but the first wait for the look afterwards, which needs no further read.
 
 Each side now writes and then reads the other, as for [revocations](../../internal/role/sender/carry.go). So either the send sees the new term, or `expire` sees the handoff and warns.
 

@@ -27,6 +27,6 @@ type ReadersReply struct {
 	// MostCopies is set in the reply to a request that names no delivery. It is the most copies that any delivery
 	// in custody has asked for. Nil means unknown, not zero.
 	MostCopies *int `cbor:",omitempty"`
-	// MostCopiesIn has the same figure for each format that such a delivery has.
-	MostCopiesIn map[delivery.Format]int `cbor:",omitempty"`
+	// MostCopiesFrom3 is the same figure for the deliveries of format 3 or later, which old relays can't hold.
+	MostCopiesFrom3 int `cbor:",omitempty"`
 }

@@ -11,8 +11,10 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 	"baton/internal/home"
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/lies/front"
 	"baton/internal/remote/quorum"
 )
@@ -163,6 +165,27 @@ func TestACorrectionFollowsALongerTermOfTheReplacedVersionUntilItsHandoff(t *tes
 			})
 		})
 	}
+}
+
+func TestACorrectionMissesNoTermThatComesJustBeforeItsHandoff(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, far := s.send("--to", "bob"), *s.alice
+		s.correct()
+		far.Home, far.Host = s.TempDir(), cluster.NewHost()
+		ct.Check(s, os.CopyFS(far.Home, os.DirFS(s.alice.Home)))
+		far.Host.SetLine(memnet.Line{Delay: 100 * time.Millisecond})
+		sending := far.Start(s.Context(), "send", s.reel, "--replaces", v1.id)
+		v2, days := s.awaitUpload(), 1
+		for ; s.status(s.alice, v2).State == baton.Uploading; time.Sleep(200 * time.Millisecond) {
+			if days++; days > 100 {
+				s.Fatalf("the send does not end: %s", sending.Stderr())
+			}
+			s.edit("expire", v1.id, "--keep", fmt.Sprint(days, "d"))
+		}
+		ct.Check(s, sending.Wait().Err())
+		kept := s.recordOf(s.status(s.alice, v2).Delivery).Keep
+		equal(s, fmt.Sprintf("%s is the last term, of %d days, or the one before", kept, days), kept >= time.Duration(days-1)*day, true)
+	})
 }
 
 func TestAnExpireNamesTheVersionWhoseTermsUndoIt(t *testing.T) {

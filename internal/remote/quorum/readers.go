@@ -63,11 +63,7 @@ func (c *Client) MostCopies(ctx context.Context) (map[delivery.Format]int, error
 			if reply.MostCopies == nil {
 				return errors.New("it does not say; upgrade it")
 			}
-			most := 0
-			for format := delivery.NewestFormat; format > delivery.Format2; format-- {
-				most = max(most, reply.MostCopiesIn[format])
-				answers[format] = append(answers[format], most)
-			}
+			answers[delivery.Format3] = append(answers[delivery.Format3], reply.MostCopiesFrom3)
 			answers[delivery.Format2] = append(answers[delivery.Format2], *reply.MostCopies) // every relay knows it
 			return nil
 		},

@@ -19,10 +19,7 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReadersIDs))
 	}
 	if len(request.Deliveries) == 0 {
-		reply.MostCopies, reply.MostCopiesIn = new(0), n.live.mostCopies()
-		for _, copies := range reply.MostCopiesIn {
-			*reply.MostCopies = max(*reply.MostCopies, copies)
-		}
+		reply.MostCopies, reply.MostCopiesFrom3 = new(n.live.mostCopies(delivery.Format1)), n.live.mostCopies(delivery.Format3)
 	}
 	for _, id := range request.Deliveries {
 		reply.Readers = append(reply.Readers, n.live.readers(id))
@@ -30,13 +27,12 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 	return reply, nil
 }
 
-func (l *liveTable) mostCopies() map[delivery.Format]int {
+func (l *liveTable) mostCopies(from delivery.Format) (most int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	most := map[delivery.Format]int{}
 	for _, row := range l.rows {
-		if row.HandedOff {
-			most[row.Offer.Format] = max(most[row.Offer.Format], row.Offer.Copies)
+		if row.HandedOff && row.Offer.Format >= from {
+			most = max(most, row.Offer.Copies)
 		}
 	}
 	return most

@@ -45,12 +45,9 @@ func (r *run) checkPromises(ctx context.Context) error {
 		checkedAt = time.Now()
 	}
 	r.clock.Now(ctx) // renews the reading that dates the certificate
-	if r.attempt.Followed.empty() { // further changes wait for the look after the handoff, so that they can't hold it up
-		if err := r.followTerms(ctx); err != nil {
-			return err
-		}
-	}
-	if err := r.followRevocations(ctx); err != nil {
+	if err := r.followTermsOnce(ctx); err != nil {
+		return err
+	} else if err := r.followRevocations(ctx); err != nil {
 		return err
 	}
 	if r.Approve != nil && (r.known == nil || r.known.Certificate == nil) {

@@ -165,21 +165,13 @@ func (e Editor) replaceTerms(ctx context.Context, known basis, expires, keep *ti
 // followTerms lengthens each period that a correction has inherited, if the replaced version has been given a longer
 // one since. It leaves a period that the user has given to the correction itself.
 //
-// A send calls it before its handoff and once more afterwards. An `expire` that comes later than that sees the handoff,
+// A send does so before its handoff and once more afterwards. An `expire` that comes later than that sees the handoff,
 // and warns.
-func (s *send) followTerms(ctx context.Context) error {
-	if s.replaced == nil {
+func (s *send) followTerms(ctx context.Context, replaced, known *record.Record) error {
+	if s.replaced == nil || known.Ended() { // the next write finds out why it has ended
 		return nil
 	}
-	e, a := s.editor(), s.attempt
-	replaced, err := e.own(ctx, s.Replaces)
-	if err != nil {
-		return err
-	}
-	known, err := e.own(ctx, a.id())
-	if err != nil || known.Ended() { // the next write finds out why it has ended
-		return err
-	}
+	a := s.attempt
 	left, amended, set := termsLeftBy(replaced), a.amended(known), s.statedIn(a)
 	var expires, keep *time.Duration
 	if !set.Expires && !s.stated.Expires && (!amended.Expires || slices.Contains(a.Followed.Expires, known.Expires)) && longerExpiry(left.Expires, known.Expires) != known.Expires {
@@ -194,7 +186,7 @@ func (s *send) followTerms(ctx context.Context) error {
 		return err
 	}
 	s.Progress.Warn("delivery " + replaced.ID.Short() + " was given a longer term during the upload, so the new version gets that too")
-	_, err = e.setTerms(ctx, known.ID, expires, keep)
+	_, err := s.editor().setTerms(ctx, known.ID, expires, keep)
 	return err
 }
 
@@ -203,4 +195,19 @@ type followed struct {
 	Expires, Keep []time.Duration `cbor:",omitempty"`
 }
 
-func (f followed) empty() bool { return len(f.Expires)+len(f.Keep) == 0 }
+// followTermsOnce is [send.followTerms] before the handoff. Once it has followed a change, it leaves further ones to
+// the look afterwards, so that they can't hold the handoff up.
+func (s *send) followTermsOnce(ctx context.Context) error {
+	if followed := s.attempt.Followed; s.replaced == nil || len(followed.Expires)+len(followed.Keep) > 0 {
+		return nil
+	}
+	replaced, err := s.editor().own(ctx, s.Replaces)
+	if err != nil {
+		return err
+	}
+	known, err := s.editor().own(ctx, s.attempt.id())
+	if err != nil {
+		return err
+	}
+	return s.followTerms(ctx, replaced, known)
+}
