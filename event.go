@@ -303,9 +303,17 @@ func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
 
 // post queues an event for all hooks except the kind that aboutHook names.
 func (c *Client) post(outbox *notify.Outbox, e Event, aboutHook string) error {
+	m, err := c.message(e, aboutHook)
+	if err == nil {
+		outbox.Post(m)
+	}
+	return err
+}
+
+func (c *Client) message(e Event, aboutHook string) (notify.Message, error) {
 	body, err := e.JSON()
 	if err != nil {
-		return err
+		return notify.Message{}, err
 	}
 	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook}, "", ""
 	if e.Delivery != (DeliveryID{}) {
@@ -317,8 +325,7 @@ func (c *Client) post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	} {
 		m.Env = append(m.Env, []byte("BATON_"+variable))
 	}
-	outbox.Post(m)
-	return nil
+	return m, nil
 }
 
 // WaitOptions configure [Client.Wait]. All fields are optional.

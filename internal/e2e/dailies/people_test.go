@@ -235,3 +235,12 @@ func TestAnotherFolderHasItsOwnPatternsAndPeople(t *testing.T) {
 		s.expect(s.onceFor("carol"), 0, "handed_off A001")
 	})
 }
+
+func TestACorrectionWaitsIfTheCommandHasDroppedARecipient(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"spot/picture": "the same for each client", "spot/audio": "carol's"})
+		s.expect(s.once("--to", "carol"), 0, "handed_off spot")
+		s.write(treetest.Files{"spot/audio": "another's"})
+		s.expect(s.once(), 5, "held spot other_people")
+	})
+}

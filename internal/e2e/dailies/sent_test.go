@@ -222,3 +222,30 @@ func TestALateResourceForkIsSent(t *testing.T) {
 		s.expect(s.once(), 0, "handed_off A001 2")
 	})
 }
+
+func TestNeitherAChmodNorARenameRenewsAMarker(t *testing.T) {
+	play(t, func(s scene) {
+		s.needBirthTimes()
+		s.write(treetest.Files{"A001/a": "a rather long clip", "A001/b": "whole", "A001/DONE": ""})
+		s.expect(s.once("--when", "DONE"), 0, "handed_off A001")
+		s.write(treetest.Files{"A001/b": "wh\x00\x00\x00"})
+		ct.Check(s.t, os.Chmod(s.path("A001/DONE"), 0o600))
+		s.expect(s.once("--when", "DONE"), 75, "waiting A001 marker")
+		s.rename("A001", "retry")
+		s.expect(s.once("--when", "DONE"), 75, "waiting retry marker")
+	})
+}
+
+func TestARepeatedHandoffCannotWipeTheNextCard(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/a": "monday"})
+		_, err := s.withHook(func(path string) error { return errors.Join(os.RemoveAll(path), errors.New("the report has failed")) })
+		ct.Check(s.t, ct.Want("whether the first run fails", err != nil, true))
+		heard, _ := s.withHook(func(path string) error {
+			s.write(treetest.Files{"A001/a": "tuesday"})
+			return os.RemoveAll(path)
+		}, func(o *baton.AutosendOptions) { o.When = "DONE" })
+		ct.Check(s.t, ct.Want("what the hook has heard", heard, "A001"))
+		s.wantStates("A001 waiting")
+	})
+}

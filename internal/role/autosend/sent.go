@@ -4,10 +4,10 @@ package autosend
 // bytes are in a delivery, and that delivery is delivered, or in custody for someone and not known to be lost.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -74,11 +74,15 @@ func (l *ledger) isAsSent(ctx context.Context, n cardNote, advance func()) bool 
 // the hooks have finished with the folder.
 func CheckSent(ctx context.Context, config Config) error {
 	cards, err := patiently(ctx, &config, config.Dir, func(ctx context.Context, advance func()) ([]Card, error) {
-		return survey(ctx, config.Account.Home, config.Dir, advance)
+		cards, err := survey(ctx, config.Account.Home, config.Dir, advance)
+		if err == nil {
+			err = Confirm(ctx, config.Account.Reporting(progress.From(ctx)), cards)
+		}
+		return cards, err
 	})
 	for _, c := range cards {
 		if c.State != StateSent {
-			err = errors.Join(err, fault.Later.Errorf("%s: it has come or changed during the run", printable.Text(filepath.Base(c.Path))))
+			err = errors.Join(err, fault.Later.Errorf("%s: %s", printable.Text(filepath.Base(c.Path)), cmp.Or(c.Why, "it has come or changed during the run")))
 		}
 	}
 	return err
@@ -105,38 +109,37 @@ func Confirm(ctx context.Context, user *account.Account, cards []Card) error {
 	return group.Wait()
 }
 
-// CheckHandoff says why a hook must not hear now that the card at path went as a delivery, or returns nil.
-// If its error is of the class [fault.Later], it can't tell yet.
-func CheckHandoff(ctx context.Context, config Config, path string, id delivery.ID, at time.Time) error {
-	_, err := patiently(ctx, &config, path, func(ctx context.Context, advance func()) (none struct{}, _ error) {
+// CheckHandoff says why a hook must not hear now that the card at path went as a delivery. If its error is of the
+// class [fault.Later], it can't tell yet. gone means that the path has no card.
+func CheckHandoff(ctx context.Context, config Config, path string, id delivery.ID, at time.Time) (gone bool, _ error) {
+	return patiently(ctx, &config, path, func(ctx context.Context, advance func()) (bool, error) {
 		user := config.Account.Reporting(progress.From(ctx))
 		if state, err := standing(ctx, user, id, time.Since(at).Abs() > freshFor); err != nil {
-			return none, err
+			return false, err
 		} else if !isGood(state) {
-			return none, fmt.Errorf("the delivery is %s by now", state)
-		}
-		if _, err := os.Lstat(path); os.IsNotExist(err) {
-			return none, nil
+			return false, fmt.Errorf("the delivery is %s by now", state)
 		}
 		l, err := readLedger(user.Home, keyOf(filepath.Dir(path)))
 		if err != nil {
-			return none, err
+			return false, err
 		}
 		choice, n := l.choice(advance), l.get(filepath.Base(path))
 		before, err := glanceAt(ctx, path, choice)
-		if b := n.Begun; err == nil && (before.Empty || n.Delivery == id && n.Stamp == before.Stamp || b != nil && b.Delivery == id && b.Stamp == before.Stamp) {
-			return none, nil
+		switch b := n.Begun; {
+		case err != nil && isAbsent(path, err), err == nil && before.Empty:
+			return true, nil
+		case err == nil && (n.Delivery == id && n.Stamp == before.Stamp || b != nil && b.Delivery == id && b.Stamp == before.Stamp):
+			return false, nil
 		}
 		defer config.Account.Progress.Busy()() // this may read the whole card
 		err = checkNothingNew(ctx, user, path, id, choice.Options)
 		if after, _ := glanceAt(ctx, path, choice); after.Entries < before.Entries || err != nil && isAbsent(path, err) {
-			return none, errMoved // as when another hook is wiping it
+			return false, errMoved // as when another hook is wiping it
 		} else if after.Stamp != before.Stamp {
-			return none, errOtherCard
+			return false, errOtherCard
 		}
-		return none, err
+		return false, err
 	})
-	return err
 }
 
 // checkNothingNew fails if a card has something that a delivery lacks. A part of its files can't be compared by bytes.

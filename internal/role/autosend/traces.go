@@ -17,6 +17,7 @@ type trace struct {
 	paths           []string // at which it was begun or settled
 	local           bool     // one of them is in this folder
 	byHand, dropped bool
+	vouched         bool // see [cardNote.Vouched]
 	twin            string
 }
 
@@ -25,6 +26,7 @@ type traces struct {
 	seeds []delivery.ID // each is the last under the card's name or origin, or is alike to it
 
 	withheld []string // see [cardNote.Withheld]
+	markers  []int64  // that have let those go from this folder
 	barred   bool     // one of those patterns has left out the whole card
 }
 
@@ -44,13 +46,10 @@ func (t *try) findTraces(ctx context.Context, now entries) (traces, error) {
 	each(func(l *ledger, n cardNote) {
 		for _, id := range without(append(slices.Clip(n.Tried), n.Delivery), delivery.ID{}) {
 			was := found.of[id]
-			found.of[id] = trace{
-				paths: append(was.paths, l.pathOf(n)), local: was.local || l.key == t.ledger.key,
-				dropped: was.dropped || slices.Contains(n.Dropped, id),
-			}
+			was.paths, was.local = append(was.paths, l.pathOf(n)), was.local || l.key == t.ledger.key
+			was.dropped, was.vouched = was.dropped || slices.Contains(n.Dropped, id), was.vouched || id == n.Vouched
+			found.of[id] = was
 		}
-	})
-	each(func(_ *ledger, n cardNote) {
 		for _, id := range n.ByHand {
 			was := found.of[id]
 			was.byHand = true
@@ -69,6 +68,7 @@ func (t *try) findTraces(ctx context.Context, now entries) (traces, error) {
 			patterns := t.lacking(stringsOf(n.Withheld))
 			rest, _ := source.Without(patterns, t.Dir, []string{string(n.Name)}) // an earlier run has checked them
 			found.withheld, found.barred = append(found.withheld, patterns...), found.barred || len(rest) == 0
+			found.markers = append(found.markers, n.Marker)
 		}
 		if settled := found.of[n.Delivery]; (isIt || isAlike) && l.pathOf(n) != t.path && l.isAsSent(ctx, n, t.advance) {
 			settled.twin = max(settled.twin, string(n.Name))
