@@ -14,3 +14,5 @@ A model found both. `send --replaces ID --to-link "New house"` went to that hous
 **What counts as most.** The first draft counted the paths that are gone. That refuses the two commonest corrections: frames that are renumbered, and `cut_v1.mov` that becomes `cut_v2.mov`. Matching removed files to added ones by size spares the first, but not the second. So added files and bytes count against the removed ones. A wrong folder of the same size therefore passes, with its differences listed.
 
 `autosend` makes its own comparison and asks for a consent, so it skips this one.
+
+**What a tester of the fix found.** `--again` also overrides revocations, so following the new hint gave the version to someone who was revoked. A flag of its own would be a feature, so an `--again` that the files need now answers only that (TestConsentToMissingFilesLetsNoRevokedPersonIn). A master of 0 bytes passed, since its path was still there; emptied files now count. A file that is merely shorter does not: a new encoding may well be half the size.

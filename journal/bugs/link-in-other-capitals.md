@@ -13,4 +13,6 @@ A model found it while it played a studio's week from the manual. `add --to-link
 
 **Not taken.** Deriving a link's key from the folded name would need no respelling, but would change the key of every link that has been issued. Refusing the second spelling is as safe, but the user wanted to see the link again, and the manual says that capitals don't matter.
 
+A tester of the fix noted that `revoke --to Bob` now also ends the contact bob beside the link Bob. That is meant, and the manual says so: revoking too much is undone with `add`, and `--to-link` names only the link.
+
 A delivery of bb3da490 may have both spellings. `add` then shows the one that was typed, and `revoke` ends both.

@@ -16,3 +16,5 @@ The field is `still_awaited`, and not its opposite, so that a reader who can't s
 **Not taken.** Letting the old version inherit the correction's urgency keeps both and their order, but makes the urgent one wait for terabytes that nobody wants.
 
 **Left.** The page's form for a new version still says "Only what has changed is uploaded" when a browser's link or other regions make it upload everything, and does not show that the link opens in a browser.
+
+**What a tester of the fix found.** One member's receipt for a later version counted for a teammate whom the earlier one named alone. And a sender who cancelled a wrong cut and added the house to the earlier version got nowhere: the watch skipped it, and the wait exited 0. Ignoring every cancelled version would be wrong too, since senders cancel delivered ones to delete their data, and the old cut would then arrive last. So the later naming decides. The tests are TestATeammatesReceiptIsNotThatOfOneWhoWasNamedAlone and TestTheSenderCanGoBackToAnEarlierVersionByAddingSomeone.

@@ -5,6 +5,7 @@ import "slices"
 // A Difference has the files and symlinks that only one of two versions has, by their paths below the top.
 type Difference struct {
 	Removed, Added Subset
+	Emptied        Subset // the earlier version's entries whose files have lost all their bytes
 }
 
 // A Subset is some entries of a listing, in its order.
@@ -24,6 +25,9 @@ func Compare(then, now *Listing) (d Difference) {
 			a.moveTo(&d.Removed)
 		case a.done() || order > 0:
 			b.moveTo(&d.Added)
+		case then.Entries[a.at].Size > 0 && now.Entries[b.at].Size == 0:
+			a.moveTo(&d.Emptied)
+			b.next()
 		default:
 			a.next()
 			b.next()
@@ -35,7 +39,7 @@ func Compare(then, now *Listing) (d Difference) {
 // RemovesMost reports whether over half of then's files or bytes are gone. What is added counts against that, so
 // renaming files removes nothing.
 func (d Difference) RemovesMost(then *Listing) bool {
-	return 2*(len(d.Removed.Entries)-len(d.Added.Entries)) > then.Files() || 2*(d.Removed.Bytes-d.Added.Bytes) > then.ContentBytes()
+	return 2*(len(d.Removed.Entries)-len(d.Added.Entries)) > then.Files() || 2*(d.Removed.Bytes+d.Emptied.Bytes-d.Added.Bytes) > then.ContentBytes()
 }
 
 // A cursor visits the entries that are no folders. Their paths ascend, element by element.

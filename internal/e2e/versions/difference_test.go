@@ -115,3 +115,41 @@ func TestARevokedLinkIsNotTakenForTheContactOfThatName(t *testing.T) {
 		s.run(s.alice, []string{"send", s.reel, "--replaces", v1.id}, "is not for the link or team bob,")
 	})
 }
+
+func TestConsentToMissingFilesLetsNoRevokedPersonIn(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.write(filepath.Join(s.reel, "master.mov"), strings.Repeat("m", 2*frames*frameBytes))
+		v1 := s.send("--to", "bob,carol")
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.edit("revoke", v1.id, "--to", "carol")
+		s.write(filepath.Join(s.reel, "master.mov"), "")
+		correction := []string{"send", s.reel, "--replaces", v2.id}
+		ct.Fails(s, s.alice.Run(s.Context(), correction...), 2, "no data any more in master.mov")
+		ct.Fails(s, s.alice.Run(s.Context(), append(correction, "--again", "--to", "bob,carol")...), 1, "you have revoked carol", "baton add")
+		equal(s, "its recipients", baton.Names(s.send("--replaces", v2.id, "--again").To), "bob")
+	})
+}
+
+func TestATeammatesReceiptIsNotThatOfOneWhoWasNamedAlone(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,carol")
+		s.correct()
+		s.receive(s.bob, s.send("--replaces", v1.id, "--to-any", "Lab=bob,carol").id, s.TempDir())
+		ct.Fails(s, s.alice.Run(s.Context(), "status", v1.id, "--wait", "--timeout", "1m"), 75)
+	})
+}
+
+func TestTheSenderCanGoBackToAnEarlierVersionByAddingSomeone(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "carol"), s.TempDir()
+		s.correct()
+		v2 := s.send("--replaces", v1.id, "--to", "bob,carol")
+		watch := []string{"watch", "--from", "alice", "--out", out, "--once"}
+		s.run(s.bob, watch, "received: delivery "+v2.Delivery.Short())
+		s.edit("cancel", v2.id)
+		s.edit("add", v1.id, "--to", "bob")
+		equal(s, "those who are awaited", len(s.status(s.alice, v1.id).Unsigned()), 2)
+		s.run(s.bob, watch, "received: delivery "+v1.Delivery.Short())
+	})
+}

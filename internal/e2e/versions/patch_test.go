@@ -343,7 +343,7 @@ func TestAVersionThatIsMostlyCutIsDeletedAtItsCancel(t *testing.T) {
 		for i := frames / 4; i < frames; i++ {
 			ct.Check(s, os.Remove(filepath.Join(s.reel, frame(i))))
 		}
-		v2 := s.send("--replaces", v1.id)
+		v2 := s.send("--replaces", v1.id, "--again")
 		equal(s, "its lender", v2.BorrowsFrom, baton.DeliveryID{})
 		s.edit("cancel", v1.id)
 		s.awaitRelease(v1.id)

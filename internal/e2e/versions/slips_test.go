@@ -41,6 +41,9 @@ func TestAnUpdateIntoThePackageItselfIsRefused(t *testing.T) {
 		s.correct()
 		v2 := s.send("--replaces", v1.id)
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", copied, "--overwrite"), 2, "own folder", out)
+		current := filepath.Join(s.TempDir(), "current")
+		ct.Check(s, os.Symlink(copied, current))
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", current, "--overwrite"), 2, "own folder")
 		equal(s, "the entries", len(ct.Must(os.ReadDir(copied))(s)), frames)
 		s.receive(s.bob, v2.id, out, "--overwrite")
 	})
@@ -90,6 +93,11 @@ func TestAnUnquotedPatternSendsNothing(t *testing.T) {
 		s.write(budget, "sums")
 		s.write(fees, "sums")
 		ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--to", "bob", "--name", "Job", "--exclude", "budget.xlsx", fees), 2, "fees.xlsx", "in quotes")
+		for _, name := range []string{"a.xlsx", "b.xlsx"} {
+			s.write(filepath.Join(filepath.Dir(s.reel), name), "sums")
+		}
+		beside := ct.Must(filepath.Glob(filepath.Join(filepath.Dir(s.reel), "*.xlsx")))(s)
+		ct.Fails(s, s.alice.Run(s.Context(), append([]string{"send", s.reel, "--to", "bob", "--name", "Job", "--exclude"}, beside...)...), 2, "a.xlsx")
 	})
 }
 

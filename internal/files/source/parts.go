@@ -64,6 +64,15 @@ func refuseNested(parts []part) error {
 	return nil
 }
 
+// looksExpanded reports whether a pattern is the path of a file that has the extension of a named path beside it.
+func (w walker) looksExpanded(pattern string) bool {
+	full, _ := filepath.Abs(pattern) // after an error, no path is beside it
+	_, err := os.Lstat(pattern)
+	return err == nil && w.gathered() && filepath.Ext(full) != "" && slices.ContainsFunc(w.parts, func(p part) bool {
+		return filepath.Dir(p.given) == filepath.Dir(full) && filepath.Ext(p.given) == filepath.Ext(full)
+	})
+}
+
 // gathered reports whether the user named several paths, so that the package's top folder does not exist on disk.
 func (w walker) gathered() bool { return w.top == "" }
 

@@ -6,6 +6,7 @@ package account
 import (
 	"context"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -16,29 +17,34 @@ import (
 )
 
 // followedBy returns s with [Recipient.StillAwaited] set, given the versions that came after it. A later version
-// takes over a recipient whom it names, unless it has come to nothing: it is cancelled, or s has outlasted it.
+// takes over a recipient whom it names, unless it has come to nothing: it is cancelled, or s has outlasted it. Then
+// only a receipt for it counts, and not even that for someone whom the sender has since added to s.
 func (s Status) followedBy(later []Status) Status {
 	if !s.Replaced() {
 		return s
 	}
-	var takenOver, signed houseSet
+	named, signed, signedVoid := houseSet{}, houseSet{}, houseSet{}
 	for _, next := range later {
 		void := next.HandedOff.IsZero() || next.Cancelled || next.Standing == record.Expired && s.held()
 		for _, r := range next.Recipients {
-			if r.Standing == record.Complete {
-				signed.add(r)
+			if !void {
+				named.add(r)
 			}
-			if r.Standing == record.Complete || !void {
-				takenOver.add(r)
+			r.Team = slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return member.Standing != record.Complete })
+			if r.Standing == record.Complete && void {
+				signedVoid.add(r)
+			} else if r.Standing == record.Complete {
+				signed.add(r)
 			}
 		}
 	}
 	s.Recipients = slices.Clone(s.Recipients)
-	_, named := s.Signed()
-	s.signedLater = named > 0
+	_, standing := s.Signed()
+	s.signedLater = standing > 0
 	for i, r := range s.Recipients {
-		s.Recipients[i].StillAwaited = r.owesReceipt() && !takenOver.has(r)
-		s.signedLater = s.signedLater && (!r.owesReceipt() || signed.has(r))
+		owes := r.owesReceipt() && !signed.has(r, time.Time{}) && !signedVoid.has(r, r.Added)
+		s.Recipients[i].StillAwaited = owes && !named.has(r, time.Time{})
+		s.signedLater = s.signedLater && !owes
 	}
 	return s
 }
@@ -47,8 +53,9 @@ func (r Recipient) owesReceipt() bool {
 	return r.Standing != record.Complete && r.Standing != record.Revoked
 }
 
-// A houseSet knows a recipient of one version again in another: by a key, or by the name of a link or a team.
-type houseSet map[houseMark]bool
+// A houseSet knows a recipient of one version again in another: by a key, or by the name of a link or a team. It has
+// the time at which each was named.
+type houseSet map[houseMark]time.Time
 
 type houseMark struct {
 	key  identity.ID
@@ -56,7 +63,7 @@ type houseMark struct {
 }
 
 func marksOf(r Recipient) (marks []houseMark) {
-	for _, member := range append([]Recipient{r, {ID: r.Owner}}, r.Team...) {
+	for _, member := range append([]Recipient{{ID: r.ID}, {ID: r.Owner}}, r.Team...) {
 		if member.ID != (identity.ID{}) && !member.Revoked {
 			marks = append(marks, houseMark{key: member.ID})
 		}
@@ -67,18 +74,26 @@ func marksOf(r Recipient) (marks []houseMark) {
 	return marks
 }
 
-func (set *houseSet) add(r Recipient) {
-	if *set == nil {
-		*set = houseSet{}
-	}
-	r.Revoked = false // a revocation is the sender's word on that recipient too
+func (set houseSet) add(r Recipient) {
 	for _, mark := range marksOf(r) {
-		(*set)[mark] = true
+		set[mark] = r.Added
 	}
 }
 
-func (set *houseSet) has(r Recipient) bool {
-	return slices.ContainsFunc(marksOf(r), func(mark houseMark) bool { return (*set)[mark] })
+// has reports whether r is in the set, and was named no earlier than since.
+func (set houseSet) has(r Recipient, since time.Time) bool {
+	return slices.ContainsFunc(marksOf(r), func(mark houseMark) bool {
+		added, is := set[mark]
+		return is && !added.Before(since)
+	})
+}
+
+// AddedAfter reports whether the sender has named the user for s after naming them for another version. It is for a
+// recipient's statuses, which have only the user's own lines.
+func (s Status) AddedAfter(other Status) bool {
+	return len(other.Recipients) > 0 && slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
+		return !slices.ContainsFunc(other.Recipients, func(theirs Recipient) bool { return !r.Added.After(theirs.Added) })
+	})
 }
 
 // followSuccessors applies [Status.followedBy] to those of a listing's statuses that the user manages. It reads the

@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/system/disk"
 )
 
 // successorTime bounds the look at a later version, without which a receive can go on.
@@ -32,7 +33,7 @@ func (s *session) warnIfReplaced(ctx context.Context) {
 
 // refuseOwnFolder refuses an update into the earlier version's folder itself, whose files would stay as they are.
 func (r *reception) refuseOwnFolder() error {
-	out, _ := filepath.Abs(r.Out) // if that fails, so does the receive
+	out, _ := disk.RealPath(r.Out) // a folder that is not there has nothing
 	has := func(name string) bool {
 		_, err := os.Lstat(filepath.Join(out, name))
 		return err == nil

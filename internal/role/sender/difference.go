@@ -32,43 +32,57 @@ func (s *send) nameLeftOut(replaced *record.Record) {
 	}
 }
 
-// compareFiles says which files the new version removes and adds. It refuses one that has lost most of the earlier
-// version, since an update takes the missing files out of each recipient's folder.
-func (s *send) compareFiles() error {
-	if !s.replaces() || s.Compared {
-		return nil
+// A comparison is what a new version does to the files of the one that it replaces.
+type comparison struct {
+	warnings  []string // the last has the files that are removed and added
+	lacksMost bool
+}
+
+func (s *send) compareWith(replaced *record.Record) (c comparison) {
+	if s.Compared {
+		return c
 	}
-	now, then := s.source.Listing(), memo.Files(s.Home, s.Replaces)
-	var changes string
-	var losesMost bool
+	now, then := s.source.Listing(), memo.Files(s.Home, replaced.ID)
 	if then == nil {
-		changes = "this home has no list of that version's files"
-		losesMost = 2*now.ContentBytes() < s.versions.find(s.Replaces).Whole().ContentBytes
-	} else {
-		d := listing.Compare(then, now)
-		changes, losesMost = describeDifference(d, then, now), d.RemovesMost(then)
-	}
-	if losesMost && !s.Again {
-		return fault.WithHint(fault.Usage.Errorf("%s lacks most of delivery %s; %s", printable.Text(s.Path), s.Replaces.Short(), changes),
-			"a new version is the whole package, also with --changes-only, so send the folder with all its files; to send it as it is, add --again")
-	} else if then == nil {
-		s.Progress.Warn("these files can't be compared with the earlier version's: " + changes)
-		return nil
+		const blind = "these files can't be compared with the earlier version's, of which this home has no list"
+		return comparison{[]string{blind}, 2*now.ContentBytes() < replaced.Whole().ContentBytes}
 	}
 	if then.Name != now.Name {
-		s.Progress.Warn(fmt.Sprintf(`this version is named "%s", and the earlier one "%s", so recipients get it beside their copy`, printable.Text(now.Name), printable.Text(then.Name)))
+		c.warnings = []string{fmt.Sprintf(`this version is named "%s", and the earlier one "%s", so recipients get it beside their copy`, printable.Text(now.Name), printable.Text(then.Name))}
 	}
-	if changes != "" {
-		s.Progress.Warn(changes)
+	d := listing.Compare(then, now)
+	if changes := describeDifference(d, then, now); changes != "" {
+		c.warnings = append(c.warnings, changes)
+	}
+	c.lacksMost = d.RemovesMost(then)
+	return c
+}
+
+// overridesRevocations reports whether Again lets revoked people in. It does not if it is needed for the files, since
+// one answer must not settle two questions.
+func (s *send) overridesRevocations() bool { return s.Again && !s.compared.lacksMost }
+
+// checkFiles says which files the new version removes and adds. It refuses one that has lost most of the earlier
+// version, since an update takes the missing files out of each recipient's folder.
+func (s *send) checkFiles() error {
+	if c := s.compared; c.lacksMost && !s.Again {
+		return fault.WithHint(fault.Usage.Errorf("%s lacks most of delivery %s; %s", printable.Text(s.Path), s.Replaces.Short(), c.warnings[len(c.warnings)-1]),
+			"a new version is the whole package, also with --changes-only, so send the folder with all its files; to send it as it is, add --again")
+	}
+	for _, warning := range s.compared.warnings {
+		s.Progress.Warn(warning)
 	}
 	return nil
 }
 
-// describeDifference returns "" if no file is removed or added.
+// describeDifference returns "" if no file is removed, emptied or added.
 func describeDifference(d listing.Difference, then, now *listing.Listing) string {
 	var clauses []string
 	if n := len(d.Removed.Entries); n > 0 {
 		clauses = append(clauses, fmt.Sprintf("lacks %d of the earlier one's files: %s", n, firstPaths(then, d.Removed)))
+	}
+	if len(d.Emptied.Entries) > 0 {
+		clauses = append(clauses, "has no data any more in "+firstPaths(then, d.Emptied))
 	}
 	if n := len(d.Added.Entries); n == 1 {
 		clauses = append(clauses, "adds 1 file: "+firstPaths(now, d.Added))

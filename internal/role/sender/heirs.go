@@ -38,7 +38,7 @@ func (s *send) heirs(ctx context.Context, replaced *record.Record, all Series) (
 		s.Progress.Warn("the link for " + printable.Text(line.Link) + " has lapsed, so the new version is not for it until you run `baton add`")
 	}
 	var overridden []revocation
-	if s.Again {
+	if s.overridesRevocations() {
 		overridden = all.only(func(version *record.Record) bool { return version.Number() < replaced.Number() }).revocations()
 	}
 	barred := all.barred(overridden...)

@@ -114,7 +114,7 @@ func (s *send) checkNew(ctx context.Context) error {
 		return err
 	} else if err := s.checkRevoked(ctx); err != nil {
 		return err
-	} else if err := s.compareFiles(); err != nil {
+	} else if err := s.checkFiles(); err != nil {
 		return err
 	}
 	return s.choosePages(ctx)

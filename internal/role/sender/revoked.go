@@ -63,7 +63,11 @@ func (e *RevokedError) withHint() error {
 
 // unlessAgain returns refusal, or only warns of it with Again, or if Despite has all whom it names.
 func (s *send) unlessAgain(refusal *RevokedError) error {
-	if !s.Again && !refusal.Who.without(s.Despite).empty() {
+	switch {
+	case s.overridesRevocations() || refusal.Who.without(s.Despite).empty():
+	case s.Again:
+		return fault.WithHint(refusal, "here --again is for the files that this version lacks, so leave them out; `baton add` can give it to them afterwards")
+	default:
 		return refusal.withHint()
 	}
 	s.Progress.Warn(refusal.text + "; the new delivery is for them all the same")

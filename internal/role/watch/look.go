@@ -115,12 +115,13 @@ func (w *watch) judge(ctx context.Context, e *entry, trusted bool) error {
 	return nil
 }
 
-// overtaken reports whether the watch has received a later version of s. A hook that got s now would end with the wrong files.
+// overtaken reports whether the watch has received a later version of s. A hook that got s now would end with the
+// wrong files, unless the sender has gone back to s by adding the user to it.
 func (w *watch) overtaken(s account.Status) bool {
 	for next, hops := s.ReplacedBy, len(w.entries); next != (delivery.ID{}) && hops >= 0; hops-- {
-		if w.History(next).Has(Received) {
+		if e := w.entries[next]; w.History(next).Has(Received) && (e == nil || !s.AddedAfter(e.status)) {
 			return true
-		} else if e := w.entries[next]; e != nil && e.status.Replaced() {
+		} else if e != nil && e.status.Replaced() {
 			next = e.status.ReplacedBy
 		} else {
 			next = w.replacerOf(next)

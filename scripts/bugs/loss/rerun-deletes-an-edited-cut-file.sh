@@ -10,7 +10,7 @@ for n in 1 2 3; do rnd 2500000 film/scene9/frame$n.dpx; done; rnd 2500000 film/a
 V1=$(send film --to bob) && old bob receive $V1 --out in >/dev/null 2>&1 || fail version 1
 frame=out/film/scene9/frame3.dpx; if [ "${EDIT:-}" = tag ]; then mv in out; else sleep 3; cp -r in out; fi
 touch -r $frame stamp; echo "painted by Bob" | dd of=$frame bs=1 seek=2000000 conv=notrunc status=none; [ "${EDIT:-}" = tag ] && touch -r stamp $frame
-rm -r film/scene9; for n in $(seq 2000); do echo $n >film/new$n.txt; done; V2=$(send film --replaces $V1) || fail version 2
+rm -r film/scene9; for n in $(seq 2000); do echo $n >film/new$n.txt; done; V2=$(send film --replaces $V1 --again) || fail version 2
 if ! control; then
   BATON_HOME=$W/net/users/bob $(slow_renames 20ms) "$B" receive $V2 --out out --overwrite --timeout 60s >log 2>&1 & pid=$!
   await "[ -e out/film/new1.txt ] || ended $pid"; kill -KILL $pid; wait $pid 2>/dev/null
