@@ -69,6 +69,8 @@ func TestTheFormOfANewVersionShowsAllThatGoes(t *testing.T) {
 			m.click("Send a new version")
 			m.see("3 files")
 			m.click("Leave this out")
+			m.refuses("lacks most of delivery", "reel/a.txt")
+			m.click("again")
 			m.see("This version lacks 2 of the earlier one's files", "reel/a.txt")
 			m.fill("name", "Reel 1")
 			m.refuses(`This version is named "Reel 1", and the earlier one "Harbour"`, "Not sent yet")

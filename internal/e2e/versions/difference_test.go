@@ -127,7 +127,7 @@ func TestConsentToMissingFilesLetsNoRevokedPersonIn(t *testing.T) {
 		correction := []string{"send", s.reel, "--replaces", v2.id}
 		ct.Fails(s, s.alice.Run(s.Context(), correction...), 2, "no data any more in master.mov")
 		ct.Fails(s, s.alice.Run(s.Context(), append(correction, "--again", "--to", "bob,carol")...), 1, "you have revoked carol", "baton add")
-		equal(s, "its recipients", baton.Names(s.send("--replaces", v2.id, "--again").To), "bob")
+		equal(s, "its recipients", baton.Names(s.status(s.alice, s.send("--replaces", v2.id, "--again").id).Recipients), "bob")
 	})
 }
 
