@@ -42,6 +42,8 @@ func (o outage) Unwrap() error { return o.error }
 var advice = []struct{ names, hint, remedy string }{
 	{"`baton contact remove", "", "replace"},
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
+	{"a new version is the whole package", "A new version is the whole package, so choose the folder with all its files. To send it as it is, tick Send it even if it lacks most, under Terms.", ""},
+	{"here --again is for the files", "Leave them out, and add them to the new version afterwards.", ""},
 	{"without --changes-only", "Put the earlier version's files back, or receive that version again, and resume. Or ask the sender for a version with all its files.", ""},
 	{"this version carries only changes", "This version carries only changes, and its other files may need these as they are. Receive all of it as an update, or choose another folder under Edit.", ""},
 	{"--to-link", "Send to that house by link instead.", ""},

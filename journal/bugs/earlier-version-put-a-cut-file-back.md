@@ -12,3 +12,5 @@ A model found it as a tester. Version 2 only cut a frame. `receive` of version 1
 **Fix.** The command makes that check too, if it would add a file that the later version has cut. It goes by the folder as well as by the home's notes, since those stay after a user has gone back with `--overwrite`.
 
 The same tester saw that `receive --json` never had `changes.in_folder`. The command built a new value field by field, and now copies it.
+
+A tester of the fix showed that a bucket lacked this check, and that of [the package's own folder](slips-taken-literally.md). It has both now, which TestABucketRefusesTheSlipsThatAFolderDoes shows. A prefix counts as the package's own only if all of another version's objects are there with their sizes.

@@ -63,7 +63,7 @@ var ErrLaterVersion = errors.New("that folder has received a later version")
 // refuseGoingBack goes by the home's notes. They may be out of date, which costs only a question. Without
 // NotBack, it refuses only to put back unasked what the later version has cut: other differences are in the way.
 func (r *reception) refuseGoingBack() error {
-	if len(r.later) == 0 || !r.NotBack && (r.Consent.ReplacesAny() || r.halfMerged || !r.pkg.only.All()) {
+	if len(r.later) == 0 || !r.NotBack && r.halfMerged {
 		return nil
 	} else if _, err := os.Lstat(r.target()); err != nil {
 		return nil //nolint:nilerr // there is no copy to take back, or else the next step says what is wrong
@@ -72,20 +72,17 @@ func (r *reception) refuseGoingBack() error {
 		if e.Listing.Name == r.pkg.listing.Name && slices.ContainsFunc(slices.Concat(ReceivedInto(r.Home, e.ID), PartlyReceivedInto(r.Home, e.ID)), r.isOut) {
 			if r.NotBack {
 				return r.errGoingBack(e, r.target())
-			} else if r.lacksCut(e.Listing) {
-				return fault.WithHint(r.errGoingBack(e, r.target()), "choose another folder, or add --overwrite to take this one back to the earlier version")
+			} else if r.putsBackUnasked(e, r.lacks) {
+				return fault.WithHint(r.errGoingBack(e, r.target()), goingBackHint)
 			}
 		}
 	}
 	return nil
 }
 
-// lacksCut reports whether the folder lacks a file of the package that a later version has cut.
-func (r *reception) lacksCut(later *listing.Listing) bool {
-	return slices.ContainsFunc(listing.Compare(r.pkg.listing, later).Removed.Entries, func(i int) bool {
-		_, err := os.Lstat(filepath.Join(r.Out, filepath.FromSlash(r.pkg.listing.Path(i))))
-		return err != nil
-	})
+func (r *reception) lacks(entry int) bool {
+	_, err := os.Lstat(filepath.Join(r.Out, filepath.FromSlash(r.pkg.listing.Path(entry))))
+	return err != nil
 }
 
 // entriesAt returns the entries that a path leads to, from the working folder or from any of some others.

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/system/disk"
 )
@@ -41,6 +44,32 @@ func (r *reception) refuseOwnFolder() error {
 	if !r.Consent.ReplacesAny() || !r.pkg.listing.MayBeIn(filepath.Base(out), has) {
 		return nil
 	}
+	return errOwnFolder(out, filepath.Dir(out))
+}
+
+// refuseOwnPrefix is [reception.refuseOwnFolder] for a bucket.
+func (s *storage) refuseOwnPrefix(ctx context.Context) error {
+	around, named := strings.CutSuffix(strings.TrimSuffix(s.Out, "/"), "/"+s.pkg.listing.Name)
+	if !named || !s.Consent.ReplacesAny() {
+		return nil
+	}
+	for _, e := range slices.Concat(s.earlier, s.later) {
+		if view, err := s.Store.Inspect(ctx, s.Out, e.ID, e.Listing, listing.Selection{}); err == nil {
+			_ = view.Close() // nothing was read
+			return errOwnFolder(s.Out, around)
+		}
+	}
+	return nil
+}
+
+func errOwnFolder(out, around string) error {
 	return fault.WithHint(fault.Usage.Errorf("%s is the package's own folder, so this would put a second copy inside it and update nothing", printable.Text(out)),
-		"choose the folder that it is in: "+printable.Text(filepath.Dir(out)))
+		"choose the folder that it is in: "+printable.Text(around))
+}
+
+const goingBackHint = "choose another folder, or add --overwrite to take this one back to the earlier version"
+
+// putsBackUnasked reports whether a plain receive of the whole package would add a file that a later version has cut.
+func (r *lineage) putsBackUnasked(later *earlier, lacks func(entry int) bool) bool {
+	return !r.Consent.ReplacesAny() && r.pkg.only.All() && slices.ContainsFunc(listing.Compare(r.pkg.listing, later.Listing).Removed.Entries, lacks)
 }

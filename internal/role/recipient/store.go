@@ -121,6 +121,9 @@ func (s *storage) prepare(ctx context.Context) (plan download.Plan, err error) {
 	if err := s.findEarlier(ctx); err != nil {
 		return plan, err
 	}
+	if err := s.refuseOwnPrefix(ctx); err != nil {
+		return plan, vetoError{err}
+	}
 	order := s.order(p.listing, p.only)
 	order.Earlier, order.Later, order.KeepReplaced = versionsOf(s.earlier), versionsOf(s.later), s.record.ChangesOnly()
 	order.Signed = s.me.State == record.Complete
@@ -132,6 +135,8 @@ func (s *storage) prepare(ctx context.Context) (plan download.Plan, err error) {
 	for _, e := range s.later {
 		if s.NotBack && s.deposit.Holds(e.ID) {
 			return plan, vetoError{s.errGoingBack(e, s.target())}
+		} else if s.putsBackUnasked(e, func(i int) bool { return s.deposit.State(i) == objectstore.Missing }) && s.deposit.Holds(e.ID) {
+			return plan, vetoError{fault.WithHint(s.errGoingBack(e, s.target()), goingBackHint)}
 		}
 	}
 	s.useFiles(ctx, s.deposit)
