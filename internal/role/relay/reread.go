@@ -37,11 +37,13 @@ func newRereads() *rereads { return &rereads{asked: wait.NewSignal(), of: map[de
 
 func (r *relay) serveReread(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.RereadReply, error) {
 	stored, a, err := r.lotsOf(request.Delivery)
-	if err == nil {
-		_, _, err = r.admitAsker(ctx, a, from, request)
-	}
 	if err != nil {
 		return wire.RereadReply{}, r.refusal(err)
+	}
+	if _, isUser, err := r.admitAsker(ctx, a, from, request); err != nil {
+		return wire.RereadReply{}, r.refusal(err)
+	} else if !isUser { // a node could ask that of every delivery
+		return wire.RereadReply{}, r.refusal(wire.Forbidden.Refuse("only a delivery's users have it read again"))
 	}
 	return wire.RereadReply{Left: r.rereads.begin(a.ID, stored.Signed(), time.Now())}, nil
 }
