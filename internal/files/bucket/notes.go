@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"baton/internal/core/delivery"
@@ -75,8 +76,57 @@ type recalled struct {
 }
 
 func (s Store) notesFile(id delivery.ID, top place) string {
-	sum := digest.Sum("bucket place", fmt.Appendf(nil, "%q %q", s.server, top))
-	return filepath.Join(s.Notes(id), fmt.Sprintf("%s%x", notesPrefix, sum[:8]))
+	return filepath.Join(s.Notes(id), notesName(s.server, top.String()))
+}
+
+func notesName(server, address string) string {
+	sum := digest.Sum("bucket place", fmt.Appendf(nil, "%q %q", server, address))
+	return fmt.Sprintf("%s%x", notesPrefix, sum[:8])
+}
+
+// notesIn returns the files of notes in a delivery's folder.
+func notesIn(folder string) (paths []string) {
+	files, _ := os.ReadDir(folder)
+	for _, f := range files {
+		if strings.HasPrefix(f.Name(), notesPrefix) {
+			paths = append(paths, filepath.Join(folder, f.Name()))
+		}
+	}
+	return paths
+}
+
+// dropLogins takes the endpoint's login out of a delivery's notes, where commit bb3da490 has put it.
+func dropLogins(folder string) {
+	for _, path := range notesIn(folder) {
+		_ = dropLogin(path) // or else its objects are read again
+	}
+}
+
+// dropLogin writes the first line again in its own room, and gives the file the name that goes with it.
+func dropLogin(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var first note
+	lines := json.NewDecoder(file)
+	if err := lines.Decode(&first); err != nil || first.Server == withoutLogin(first.Server) {
+		return err
+	}
+	first.Server = withoutLogin(first.Server)
+	encoded, err := json.Marshal(first)
+	if err == nil {
+		_, err = file.WriteAt(fmt.Appendf(nil, "%-*s", lines.InputOffset(), encoded), 0)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	name := filepath.Join(filepath.Dir(path), notesName(first.Server, first.Place))
+	if _, err := os.Lstat(name); err == nil {
+		return nil
+	}
+	return os.Rename(path, name)
 }
 
 // recall reads line by line, since the notes of a large package have hundreds of megabytes.
@@ -134,6 +184,7 @@ type notes struct {
 }
 
 func (s Store) openNotes(id delivery.ID, top place) (*notes, error) {
+	dropLogins(s.Notes(id))
 	return openNotes(s.notesFile(id, top), note{Server: s.server, Place: top.String()})
 }
 

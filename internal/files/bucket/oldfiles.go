@@ -101,21 +101,20 @@ func (d *deposit) copy(ctx context.Context, o object, to string) (object, error)
 }
 
 func (d *deposit) copyOnServer(ctx context.Context, o object, to string) error {
-	defer progress.From(ctx).Busy()()
 	from := strings.ReplaceAll((&url.URL{Path: d.top.bucket + "/" + o.key}).EscapedPath(), "+", "%2B")
 	if o.size <= d.copyBytes {
-		_, err := call(ctx, d.Client, "keep a copy of", d.top.address(o.key), func() (*s3.CopyObjectOutput, error) {
-			return d.s3.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &d.top.bucket, Key: &to, CopySource: &from})
+		_, err := callCopy(ctx, d.Client, d.top.address(o.key), o.size, func(ctx context.Context, patiently func(*s3.Options)) (*s3.CopyObjectOutput, error) {
+			return d.s3.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &d.top.bucket, Key: &to, CopySource: &from}, patiently)
 		})
 		return err
 	}
 	u := &upload{Key: to, PartBytes: max(d.copyBytes, partBytes(o.size))}
 	return d.copyInParts(ctx, o, u, func(ctx context.Context, number int32, off int64) (part, error) {
-		return call(ctx, d.Client, "keep a copy of", d.top.address(o.key), func() (part, error) {
+		return callCopy(ctx, d.Client, d.top.address(o.key), u.PartBytes, func(ctx context.Context, patiently func(*s3.Options)) (part, error) {
 			got, err := d.s3.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
 				Bucket: &d.top.bucket, Key: &to, UploadId: &u.ID, PartNumber: &number, CopySource: &from,
 				CopySourceRange: new(fmt.Sprintf("bytes=%d-%d", off, min(off+u.PartBytes, o.size)-1)),
-			})
+			}, patiently)
 			if err != nil || got.CopyPartResult == nil {
 				return part{}, cmp.Or(err, io.ErrUnexpectedEOF)
 			}

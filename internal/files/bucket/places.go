@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -27,12 +25,10 @@ type Use struct {
 
 // Uses returns those that the notes in a delivery's folder have, as far as they can be read. It calls no server.
 func Uses(notesFolder string) (all []Use) {
-	files, _ := os.ReadDir(notesFolder)
-	for _, f := range files {
-		if path := filepath.Join(notesFolder, f.Name()); strings.HasPrefix(f.Name(), notesPrefix) {
-			if r, err := recall(path); err == nil && strings.Count(r.place, "/") > 2 { // a check may have had a whole bucket
-				all = append(all, Use{r.place[:strings.LastIndex(r.place, "/")], len(r.saved), r.whole, len(r.uploads) > 0, path, r.server, r.place})
-			}
+	dropLogins(notesFolder)
+	for _, path := range notesIn(notesFolder) {
+		if r, err := recall(path); err == nil && strings.Count(r.place, "/") > 2 { // a check may have had a whole bucket
+			all = append(all, Use{r.place[:strings.LastIndex(r.place, "/")], len(r.saved), r.whole, len(r.uploads) > 0, path, r.server, r.place})
 		}
 	}
 	return all

@@ -106,8 +106,7 @@ func (c *Client) join(ctx context.Context, in place, u *upload, when condition) 
 		}
 		all.Parts = append(all.Parts, done)
 	}
-	defer progress.From(ctx).Busy()() // it may take minutes
-	return call(ctx, c, "write", in.address(u.Key), func() (string, error) {
+	return callSlow(ctx, c, "write", in.address(u.Key), func() (string, error) {
 		got, err := c.s3.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &in.bucket, Key: &u.Key, UploadId: &u.ID, MultipartUpload: &all, IfMatch: when.match, IfNoneMatch: when.noneMatch,
 		})

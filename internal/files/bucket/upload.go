@@ -93,7 +93,7 @@ func (d *deposit) publish(ctx context.Context, entry int, token string, lookFirs
 		when = replacing(old.ETag)
 	}
 	written, err := write(when)
-	refused := statusOf(err) == http.StatusPreconditionFailed || hasCode(err, "NoSuchKey")
+	refused := statusOf(err) == http.StatusPreconditionFailed || hasCode(err, "NoSuchKey", "PreconditionFailed")
 	if refused || isGone(err) || err == nil && written.ETag == "" { // an earlier try may have succeeded
 		if own, failed := d.ownObject(ctx, entry, token); failed != nil {
 			return failed

@@ -29,6 +29,7 @@ type otherVersion struct {
 
 func (d *deposit) recallOthers() (all []otherVersion, _ error) {
 	for _, v := range slices.Concat(d.Earlier, d.Later) {
+		dropLogins(d.Notes(v.ID))
 		r, err := recall(d.notesFile(v.ID, d.top))
 		if err != nil {
 			return nil, err

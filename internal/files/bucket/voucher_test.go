@@ -48,6 +48,8 @@ func updateOf(first objectstore.Order) objectstore.Order {
 
 // kept returns the bytes of all old files.
 func (f *fake) kept() (all []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for key, data := range f.objects {
 		if strings.Contains(key, "baton-old-files-") {
 			all = append(all, string(data))

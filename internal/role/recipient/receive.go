@@ -82,7 +82,7 @@ type intake struct {
 	leased   bool        // this run has put progress on record
 	lastStep int         // that it has reported
 	opened   atomic.Bool // the destination has passed its checks
-	heldUp   atomic.Bool // it waits for another program's lock on the destination
+	heldUp   atomic.Bool // it waits for another program's lock on the destination, or may wait for a store
 	tally    atomic.Pointer[tally]
 }
 

@@ -73,6 +73,7 @@ func intoStore(ctx context.Context, in *intake) (_ Result, err error) {
 		return Result{}, err
 	}
 	defer s.saved.close()
+	s.heldUp.Store(true) // whenever it seems idle, it waits for its server, and no request hangs for good
 	if err := s.run(ctx, s, s.wantsAll()); err != nil {
 		return Result{}, err
 	}
