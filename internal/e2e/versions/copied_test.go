@@ -58,7 +58,9 @@ func TestACorrectionDoesNotSendACopyOfWhatWasLeftOut(t *testing.T) {
 		"a new name for what was also sent":           story("emblem"),
 		"an excluded copy of a new file":              story("take", file{"take", other, 3}, file{"logo.bak", other, 3}),
 		"a new file that is excluded":                 story("", file{"take.bak", other, 3}),
-		"a sent file restored from its backup":        story("", file{"film", "old cut", 3}),
+		"a sent file restored from its backup":        story("film", file{"film", "old cut", 3}),
+		"a copy over a sent file":                     story("logo", file{"logo", fees, 3}),
+		"an edit to the size of an excluded file":     story("", file{"logo", other, 3}),
 	})
 }
 

@@ -169,3 +169,17 @@ func TestOnlyApprovedNewPathsGoWithGivenPatterns(t *testing.T) {
 		s.receive(s.bob, ct.Must(client.Send(ctx, o))(s).Delivery.String(), s.TempDir())
 	})
 }
+
+// Commit f6dab36 kept neither of the two notes.
+func TestACorrectionAsksAboutAKeyThatChangedBeforeTheHomeKeptNotes(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,carol").id
+		s.rekey("carol", s.dave)
+		ct.Check(s, errors.Join(os.Remove(filepath.Join(s.alice.Home, "former-contacts.json")), os.Remove(filepath.Join(s.alice.Home, "work", "received", v1, "sources.1"))))
+		s.correct()
+		ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--replaces", v1), 2, s.id(s.carol).String(), "--to")
+		v2 := s.send("--replaces", v1, "--to", "bob,"+s.id(s.carol).String()).id
+		s.render(frame(6))
+		s.send("--replaces", v2)
+	})
+}

@@ -2,7 +2,7 @@ package source
 
 // No fact tells a new file from an excluded one that was saved, renamed or copied. So inherited patterns vouch only
 // for the paths that the earlier version had, and the user is asked about all others. They don't vouch for such a
-// path either if it now leads to the very file or folder that was left out.
+// path either if it now leads to the very file or folder that was left out, or has got the bytes of such a file.
 
 import (
 	"context"
@@ -56,9 +56,13 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 	if err != nil {
 		return err
 	}
-	had, entries := map[string]bool{}, s.listing.Entries
+	had, entries := map[string]*listing.Entry{}, s.listing.Entries
 	for i := 1; replaced.Files != nil && i < len(replaced.Files.Entries); i++ {
-		had[replaced.Files.Inner(i)] = true
+		had[replaced.Files.Inner(i)] = &replaced.Files.Entries[i]
+	}
+	copied, err := s.findCopied(ctx, had)
+	if err != nil {
+		return err
 	}
 	var paths []string
 	var problems tree.Problems
@@ -66,7 +70,9 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 		why, hasChildren := "is new", i+1 < len(entries) && int(entries[i+1].Parent) == i
 		if wasOut[i].Known() {
 			why = "is what an earlier version left out under another name"
-		} else if hasChildren || had[s.listing.Inner(i)] {
+		} else if copied[i] != "" {
+			why = "is now a copy of " + printable.Text(copied[i]) + ", which is left out"
+		} else if hasChildren || had[s.listing.Inner(i)] != nil {
 			continue
 		} else if replaced.Files == nil {
 			why = "may be new"
@@ -126,6 +132,11 @@ func (s *Source) noteTraces(ctx context.Context, excluded []sighted, earlier []T
 	}
 	traces := make([]Trace, len(excluded))
 	mounts, unlisted := mountPoints()
+	for _, e := range excluded {
+		if unlisted == nil && !mounts[e.path] {
+			s.leftOut = append(s.leftOut, e.path)
+		}
+	}
 	if err := tree.Each(ctx, len(excluded), func(at int) error {
 		defer s.walker.advance()
 		if unlisted == nil && !mounts[excluded[at].path] { // it may be a share that does not answer

@@ -44,8 +44,23 @@ func concerning(all []home.KeyChange, to Addressees) []home.KeyChange {
 // changedKeys returns the changes that have come to heirs since the replaced version was sent.
 func (s *send) changedKeys(heirs Addressees) ([]home.KeyChange, error) {
 	all, err := s.Home.KeyChanges()
+	if _, noted := note.Read[sources](s.Home, memo.Kind, s.Replaces.String(), sourcesFile); err == nil && !noted {
+		all, err = s.withStrangers(all, heirs)
+	}
 	before, _ := note.Read[[]home.KeyChange](s.Home, memo.Kind, s.Replaces.String(), keyChangesFile)
 	return slices.DeleteFunc(concerning(all, heirs), func(c home.KeyChange) bool { return slices.Contains(before, c) }), err
+}
+
+// withStrangers adds a change for each heir who is no contact. It is for a delivery that is older than the home's notes
+// of former contacts, where that is all that a changed key has left.
+func (s *send) withStrangers(changes []home.KeyChange, heirs Addressees) ([]home.KeyChange, error) {
+	contacts, err := s.Home.Contacts()
+	for _, id := range (Addressees{To: heirs.To, Teams: heirs.Teams}).ids() {
+		if contacts.NameOf(id) == "" && id != s.Home.ID() && !slices.ContainsFunc(changes, func(c home.KeyChange) bool { return c.Old == id }) {
+			changes = append(changes, home.KeyChange{Name: "a recipient", Old: id})
+		}
+	}
+	return changes, err
 }
 
 // checkKeys refuses inherited recipients among whom there is a changed key. known is the record of the upload that the
