@@ -57,7 +57,7 @@ func TestACorrectionIsNoMoreOpenThanWhatItReplaces(t *testing.T) {
 	})
 }
 
-var namedPath = regexp.MustCompile(`(?m)^  (.+): is (new|what an earlier version left out)`)
+var namedPath = regexp.MustCompile(`(?m)^  (.+): is (new|now a copy|what an earlier version left out)`)
 
 // asksAbout checks that a correction and its dry run are refused, and name just these paths.
 func asksAbout(c console.Console, args string, paths ...string) {
