@@ -51,13 +51,19 @@ func (s *Source) findCopied(ctx context.Context, had map[string]*listing.Entry) 
 
 // seemsCopied reports whether two files of one size are not the same file, and begin and end alike.
 func seemsCopied(path, other string, size int64) bool {
-	a, errA := os.Open(path)
+	a, err := os.Open(path)
+	if err != nil {
+		return false
+	}
 	defer a.Close()
-	b, errB := os.Open(other)
+	b, err := os.Open(other)
+	if err != nil {
+		return false
+	}
 	defer b.Close()
-	infoA, errStatA := a.Stat()
-	infoB, errStatB := b.Stat()
-	if errors.Join(errA, errB, errStatA, errStatB) != nil || os.SameFile(infoA, infoB) {
+	infoA, errA := a.Stat()
+	infoB, errB := b.Stat()
+	if errors.Join(errA, errB) != nil || os.SameFile(infoA, infoB) {
 		return false
 	}
 	for _, r := range []listing.Range{{Length: glimpseBytes >> 8}, {Length: glimpseBytes}, {Off: max(size-glimpseBytes, 0), Length: glimpseBytes}} {

@@ -68,13 +68,14 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 	var problems tree.Problems
 	for i := 1; i < len(entries); i++ {
 		why, hasChildren := "is new", i+1 < len(entries) && int(entries[i+1].Parent) == i
-		if wasOut[i].Known() {
+		switch {
+		case wasOut[i].Known():
 			why = "is what an earlier version left out under another name"
-		} else if copied[i] != "" {
+		case copied[i] != "":
 			why = "is now a copy of " + printable.Text(copied[i]) + ", which is left out"
-		} else if hasChildren || had[s.listing.Inner(i)] != nil {
+		case hasChildren || had[s.listing.Inner(i)] != nil:
 			continue
-		} else if replaced.Files == nil {
+		case replaced.Files == nil:
 			why = "may be new"
 		}
 		paths = append(paths, s.listing.Path(i))

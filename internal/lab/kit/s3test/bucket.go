@@ -144,7 +144,8 @@ func (b *Bucket) Edit(key string, data []byte) {
 	at := "http://" + b.filer + "/buckets/" + b.Name + "/" + key + "?offset=1" // at 0 it would make a new file
 	request := ct.Must(http.NewRequestWithContext(b.t.Context(), http.MethodPut, at, bytes.NewReader(data[1:])))(b.t)
 	request.Close = true
-	answer := ct.Must(new(http.Transport).RoundTrip(request))(b.t)
+	answer, err := new(http.Transport).RoundTrip(request)
+	ct.Check(b.t, err)
 	ct.Check(b.t, errors.Join(answer.Body.Close(), ct.Want("the filer's answer", answer.StatusCode, http.StatusCreated)))
 }
 
