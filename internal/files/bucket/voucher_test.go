@@ -165,7 +165,7 @@ func TestASourceWhoseTimeAloneChangesIsTouched(t *testing.T) {
 }
 
 func TestNotesAreReadAtAnySize(t *testing.T) {
-	path, line := t.TempDir()+"/notes", `{"probe":"`+strings.Repeat("x", 1<<16)+`"}`+"\n"
+	path, line := t.TempDir()+"/notes", strings.Repeat("x", 1<<17)+"\n" // which is quick to skip
 	treetest.Must(t, os.WriteFile(path, []byte(strings.Repeat(line, disk.SmallBytes/len(line)+1)+`{"entry":1,"saved":"last"}`), 0o600))
 	if r, err := recall(path); err != nil || r.saved[1].ETag != "last" {
 		t.Errorf("the last line is not read: %v", err)
