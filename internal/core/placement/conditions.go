@@ -118,7 +118,7 @@ func (s shifts) unmanned() (hours roster.HourSet) {
 // worthWaiting returns the conditions for which a relay is taken although it has been slow. An upload has the time, and
 // replaces a holder that stalls. An order would only fail again.
 func (s *search) worthWaiting() conditions {
-	if s.cfg.Spread == 0 {
+	if s.cfg.Spread == 0 || !s.normal().regions.promises(s.cover.region) {
 		return 0
 	}
 	return otherRegion

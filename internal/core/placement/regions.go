@@ -51,12 +51,15 @@ func bearsLossOf(r *roster.Roster, region string) bool {
 // there is room, and for a larger region while enough relays are elsewhere; see [preferredPart].
 func (s spread) guards(region uint32) bool {
 	outside := s.all - s.byRegion[region]
-	return outside > 0 && (!s.dominant || region != s.largest || outside*preferredPart >= s.all)
+	return outside > 0 && (s.promises(region) || outside*preferredPart >= s.all)
 }
 
-// Guards reports whether an upload is to leave no lot with all its copies in the region of r.
+// promises reports whether the loss of region is promised to be borne. Only that is worth a wait for slow relays.
+func (s spread) promises(region uint32) bool { return !s.dominant || region != s.largest }
+
+// Guards reports whether an upload is to wait, rather than leave a lot with all its copies in the region of r.
 func (p *Placer) Guards(r *roster.Relay) bool {
-	return p.cfg.Copies > 1 && p.normal().regions.guards(regionKey(r))
+	return p.cfg.Copies > 1 && p.normal().regions.guards(regionKey(r)) && p.normal().regions.promises(regionKey(r))
 }
 
 // unavoidable returns how many of a lot's holders, which are in regions, the next may share its region with at no

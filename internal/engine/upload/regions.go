@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
+	"baton/internal/engine/tuning"
 )
 
 // The first holders to sign are those of the region with the better lines. So a holder that keeps its lot out of one
@@ -26,6 +27,15 @@ func (h *holding) isOutside(test func(*holding) bool) bool {
 		home = other.relay
 	}
 	return home != nil && home.guarded && home.Region != h.relay.Region
+}
+
+// isStalled reports whether h's relay has gained no row for longer than its line explains. Its lots share that line, so
+// their next rows may all end together. A relay only declares its line, so that excuse is bounded.
+func (m *Machine) isStalled(h *holding) bool {
+	const slack, longest = 2, 10 * tuning.Stall
+	r := h.relay
+	rows := min(slack*timeFor(len(r.unsigned())*m.g.SealedBytes(), r.uplink()), longest)
+	return m.idle(r.gainedAt.Add(rows)) && m.idle(h.debt.since.Add(rows))
 }
 
 // awaitsOutside reports whether l needs a holder beyond those that pass test, to outlast the loss of their region.

@@ -215,6 +215,8 @@ func TestSlowHoldersInAnotherRegionAreWaitedFor(t *testing.T) {
 		r := newRig(t, 8, stripes, 0, time.Second, func(i int, f *fake) {
 			if f.Region = "home"; i%4 == 1 {
 				f.Region, f.Uplink, f.rowTime = "away", f.Uplink/50, time.Second/2
+			} else if i%4 == 3 {
+				f.Region, f.Free = "away", 0
 			}
 		})
 		r.ends(10 * time.Minute)
@@ -237,5 +239,20 @@ func TestARegionThatFinishesNoLotHoldsNoUploadUpAndIsNamed(t *testing.T) {
 	})
 	if r.ends(5 * time.Minute); !slices.Equal(r.m.Unborne().Regions, []string{"home"}) {
 		t.Errorf("the sender is told %+v", r.m.Unborne())
+	}
+}
+
+// Each row takes the relays elsewhere longer than a standstill, as their declared lines say.
+func TestOnlyAPromisedRegionIsWorthAWaitForVerySlowRelays(t *testing.T) {
+	for relays, waits := range map[int]bool{6: true, 4: false} {
+		r := newRig(t, relays, 1, 0, time.Second, func(i int, f *fake) {
+			if f.Region = "home"; i >= 3 {
+				f.Region, f.Uplink, f.rowTime, f.pulledAt = "away", 4000, 15*time.Second, time.Unix(1e9, 0)
+			}
+		})
+		r.ends(20 * time.Minute)
+		if took := r.now.Sub(r.m.began); r.m.Unborne().Text() != "" || !waits && took > time.Minute {
+			t.Errorf("among %d relays it takes %s, and the sender is told %+v", relays, took, r.m.Unborne())
+		}
 	}
 }
