@@ -27,3 +27,19 @@ func TestATestUploadSparesSmallMonthlyLimits(t *testing.T) {
 		t.Errorf("it goes to %d relays, want 3", len(peers))
 	}
 }
+
+func TestATestUploadPassesOverItsOwnSiteUnlessAllAreThere(t *testing.T) {
+	for outside, want := range map[int]int{0: trialPeers, 3: 3} {
+		var relays []roster.Relay
+		for i := range 10 + outside {
+			addr := fmt.Sprintf("192.0.2.%d:7500", i+1)
+			if i >= 10 {
+				addr = fmt.Sprintf("198.51.100.%d:7500", i)
+			}
+			relays = append(relays, roster.Relay{ID: identity.ID{byte(i + 1)}, Addr: addr, Volunteer: fmt.Sprint(i), Uplink: 1e8 - int64(i)})
+		}
+		if peers := trialPeersOf(identity.ID{1}, roster.New(relays)); len(peers) != want {
+			t.Errorf("with %d relays outside, it goes to %v", outside, peers)
+		}
+	}
+}

@@ -39,6 +39,24 @@ func (l *Line) Acked() int64 {
 	return total
 }
 
+// A SocketID tells one socket of a line from the others.
+type SocketID struct{ socket *socket }
+
+// Socket returns the socket that carries s.
+func (s *Stream) Socket() SocketID { return SocketID{s.conn.socket} }
+
+// AckedBySocket is like [Line.Acked], for each socket that is open.
+func (l *Line) AckedBySocket() map[SocketID]int64 {
+	a := &l.acks
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	acked := make(map[SocketID]int64, len(a.open))
+	for s := range a.open {
+		acked[SocketID{s}] = s.acked()
+	}
+	return acked
+}
+
 func (s *socket) acked() int64 {
 	if acked, known := kernelAcked(s.Conn); known {
 		return acked

@@ -82,22 +82,27 @@ func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64, rush time.Dur
 	return byLimit
 }
 
+// BeyondReserve returns what is left of the monthly limit, beside the reserve for handing on the bytes held.
+func (t Terms) BeyondReserve(l *Ledger, held int64) int64 {
+	return t.Ceiling() - l.Month() - (held + held/4 + t.MonthlyLimit/100)
+}
+
 func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Status {
 	const unlimited = 1 << 62
 	if t.MonthlyLimit == 0 {
 		return Status{Intake: unlimited}
 	}
-	left, reserve := t.Ceiling()-l.Month(), held+held/4+t.MonthlyLimit/100
+	left, beyond := t.Ceiling()-l.Month(), t.BeyondReserve(l, held)
 	short := Status{ForLimit: true, Until: now.Add(l.today().Add(day).Sub(l.Time))}
 	switch {
 	case left <= 0:
 		short.State = Resting
-	case left <= reserve:
+	case beyond <= 0:
 		short.State = Leaving
 	case l.last(2) > 2*t.MonthlyLimit/int64(len(l.Days)): // at this pace it would not last the month
 		return Status{}
 	default:
-		return Status{Intake: (left - reserve) / costPerNewByte}
+		return Status{Intake: beyond / costPerNewByte}
 	}
 	return short
 }

@@ -112,3 +112,6 @@ func (s *Split) Add(a Account, forRepair bool, cost int64) {
 
 // Held returns what a is charged.
 func (s *Split) Held(a Account) int64 { return s.users.held[a] + s.repair.held[a] }
+
+// ByUsers returns what all are charged, apart from repair.
+func (s *Split) ByUsers() int64 { return s.users.used }

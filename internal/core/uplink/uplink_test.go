@@ -100,3 +100,11 @@ func TestADeclaredSpeedThatIsNeverReachedIsTestedDaily(t *testing.T) {
 		}
 	}
 }
+
+func TestALowTestHoldsBackNoSending(t *testing.T) {
+	for _, c := range []struct{ measured, declared, want int64 }{{1, 0, 20}, {1, 50, 50}, {500, 0, 500}, {500, 50, 50}} {
+		if got := tested(c.measured).Pace(c.declared * mbit); got != c.want*mbit {
+			t.Errorf("%+v: the relay goes by %d Mbit/s", c, got/mbit)
+		}
+	}
+}

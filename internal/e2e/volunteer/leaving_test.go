@@ -142,6 +142,22 @@ func TestTheLastOfAMonthlyLimit(t *testing.T) {
 			c.Same("in/film", "film")
 		})
 	})
+	t.Run("is not spent by a crowd within a second", func(t *testing.T) {
+		crowd := []string{"u1", "u2", "u3", "u4", "u5", "u6"}
+		console.Play(t, cluster.Options{Relays: 4, Users: append([]string{"alice", "bob"}, crowd...)}, func(c console.Console) {
+			c.Do("alice cancel", c.Send("large", 100e6, "--to bob --copies 1 --volunteers", ct.Volunteers(c, 0)))
+			c.Kill(c.Relays()[1:]...)
+			time.Sleep(3 * time.Minute)
+			id := c.Send("film", 6e6, "--copies 1 --to", strings.Join(crowd, ",")+",bob")
+			c.Restart(c.Relays()[1:]...)
+			leaveOfTheMonth(c, 20e6)
+			for _, user := range crowd {
+				c.Start(user+" receive --out ./"+user, id)
+			}
+			c.Await("it rests", time.Hour, func() bool { return c.Relay("relay-0").Resting != "" })
+			c.Receives("bob", id, "film")
+		})
+	})
 	t.Run("is not spent by the polls of a waiting drain", func(t *testing.T) {
 		console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
 			spendOfTheMonth(c)

@@ -1,20 +1,22 @@
 package hold
 
 import (
+	"cmp"
+
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/engine/machine"
 )
 
-// Rated replaces [Config.Uplink], after the relay has measured its line.
+// Rated replaces [Config.Uplink] and [Config.Counted], after the relay has measured its line.
 type Rated struct {
 	machine.News
-	Uplink int64
+	Uplink, Counted int64
 }
 
 func (m *Machine) rated(e Rated) {
-	m.Uplink = placement.Uplink(&roster.Relay{Uplink: e.Uplink})
-	m.repairs.orders.SetBandwidth(m.repairBandwidth())
+	m.Uplink, m.Counted = placement.Uplink(&roster.Relay{Uplink: e.Uplink}), e.Counted
+	m.repairs.orders.SetBandwidth(m.queueBandwidth())
 	m.repairs.setBandwidth(m.repairBandwidth())
 }
 
@@ -25,3 +27,7 @@ func (c Config) repairBandwidth() int64 {
 	}
 	return c.Uplink
 }
+
+// queueBandwidth returns the bytes a second by which the relay judges how many orders it can take. An idle one takes
+// any order, so too low a figure only sends the further ones elsewhere.
+func (c Config) queueBandwidth() int64 { return min(c.repairBandwidth(), cmp.Or(c.Counted, c.Uplink)) }

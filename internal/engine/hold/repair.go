@@ -31,9 +31,11 @@ type repairs struct {
 }
 
 func newRepairs(config Config) repairs {
-	bandwidth := config.repairBandwidth()
 	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
-	return repairs{orders: share.NewOrders(config.Capacity, bandwidth, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(bandwidth)}
+	return repairs{
+		orders: share.NewOrders(config.Capacity, config.queueBandwidth(), hour), of: map[*share.Repair]*fill{},
+		overtaking: newOvertaking(config.repairBandwidth()),
+	}
 }
 
 // A repairTask is a repair order whose lot is reserved here. The relay does not trust the order: it checks by its

@@ -14,7 +14,7 @@ func (r *relay) giveWay(ctx context.Context) error {
 	defer client.Close()
 	courtesy.Run(ctx, courtesy.Config{
 		Self: r.node.Key.ID(), Client: client, Roster: r.follower.Roster, Queued: r.queued.Store,
-		Speed: func() int64 { return r.node.Relay.Measured().Counted(r.node.Relay.Uplink) },
+		Speed: func() int64 { return r.node.Relay.Measured().Pace(r.node.Relay.Uplink) },
 		Moved: func() (up, down courtesy.Bytes) {
 			r.host.Inspect(func() { up.Repair, down.Repair = r.machine.Repaired() })
 			up.All, down.All = r.line.Sent(), r.line.Received()

@@ -54,6 +54,7 @@ type drain struct {
 
 	portNeeded atomic.Bool // see [wire.RelayStatus]
 	onlyRelays atomic.Bool // see [relay.reserveLimit]
+	stuck      atomic.Bool // it leaves for its monthly limit, and nobody takes its lots
 
 	// Only [relay.awaitDrain] uses these.
 	began, advanced time.Time
@@ -186,7 +187,9 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		if d.left.Swap(int64(left)) > int64(left) {
 			d.advanced = time.Now()
 		}
-		r.reserveLimit(r.allowanceStatus.Load().ForLimit && r.mayHandOn(ctx, policy))
+		forLimit := r.allowanceStatus.Load().ForLimit
+		d.stuck.Store(forLimit && !r.mayHandOn(ctx, policy))
+		r.reserveLimit(forLimit && !d.stuck.Load())
 		d.portNeeded.Store(left == 0 && forGood && r.portIsNeeded(ctx))
 		if left > 0 || d.portNeeded.Load() || forGood != d.ordered.Load() {
 			continue

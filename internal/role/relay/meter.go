@@ -57,6 +57,7 @@ type meter struct {
 	visitUpTo int64
 
 	cost, leased atomic.Int64 // bytes since the process began: spent, and allowed before the next save
+	reserveAt    atomic.Int64 // the cost at which only the reserve for handing on is left, as last judged
 
 	mu      sync.Mutex
 	tally   tally
@@ -255,7 +256,9 @@ func (m *meter) read() (tally, time.Time) {
 
 // judge returns the relay's status under its limit and hours, given the bytes that it holds.
 func (m *meter) judge(held int64, others *roster.Roster) (allowance.Status, time.Time) {
+	cost := m.cost.Load()
 	tally, now := m.read()
+	m.reserveAt.Store(cost + m.terms.BeyondReserve(&tally.Ledger, held))
 	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate(), m.terms.Rush(now, others))
 	if m.trouble() != nil && m.settle() != nil { // a restart would forget what the relay spends, so it takes no new lots
 		allowanceStatus.Intake = 0

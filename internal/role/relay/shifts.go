@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -124,6 +125,15 @@ func (r *relay) judge() error {
 		r.follower.CheckInNow()
 	}
 	return nil
+}
+
+// beyondReserve returns what users may still take. A fast line would spend the reserve before the next [relay.judge].
+// They may have the reserve too once the relay has found that it can't hand on.
+func (r *relay) beyondReserve() int64 {
+	if r.meter.terms.MonthlyLimit == 0 || r.drain.stuck.Load() {
+		return math.MaxInt64
+	}
+	return r.meter.reserveAt.Load() - r.meter.cost.Load()
 }
 
 func (r *relay) keepTerms(ctx context.Context) (err error) {

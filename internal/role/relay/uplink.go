@@ -48,7 +48,7 @@ func (r *relay) measureUplink(ctx context.Context) error {
 		}
 		r.log.Info("tested the uplink", "bytes_a_second", rate, "counted", settings.Rate())
 		if settings.Rate() != before {
-			r.host.Post(hold.Rated{Uplink: settings.Rate()})
+			r.host.Post(hold.Rated{Uplink: settings.Pace(), Counted: settings.Rate()})
 			r.follower.CheckInAgain()
 		}
 	}

@@ -70,9 +70,13 @@ func (r RelaySettings) Usable() int64 {
 	return placement.Usable(&roster.Relay{Capacity: r.Capacity, Uplink: r.DeclaredUplink()})
 }
 
-// Rate returns how fast the relay can send while it works.
-func (r RelaySettings) Rate() int64 {
-	rate := r.Measured().Counted(r.Uplink)
+// Rate returns how fast the relay can be relied on to send while it works.
+func (r RelaySettings) Rate() int64 { return r.limited(r.Measured().Counted(r.Uplink)) }
+
+// Pace returns how fast the relay tries to send; see [uplink.Record.Pace].
+func (r RelaySettings) Pace() int64 { return r.limited(r.Measured().Pace(r.Uplink)) }
+
+func (r RelaySettings) limited(rate int64) int64 {
 	if r.UploadLimit > 0 {
 		return min(rate, r.UploadLimit)
 	}
