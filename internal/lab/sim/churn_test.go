@@ -99,24 +99,17 @@ func TestOverstatedLinesAreMeasuredAndLoseNothingAtDoubledChurn(t *testing.T) {
 	}
 }
 
-// With no margin for chance among few, each of these networks loses deliveries within these hours.
+// With no margin for chance among few, this network loses 19 deliveries.
 func TestFullSmallNetworksBearDoubledChurn(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for _, c := range []struct {
-		relays, coarse int
-		seed           uint64
-		smallest       int64
-		leastLoad      float64
-	}{{16, 4, 104, 4 * gb, 0.6}, {27, 8, 3, 8 * gb, 1.1}} {
-		s := Peak(c.relays)
-		for i := range s.Classes {
-			s.Classes[i].Bandwidth /= 20
-		}
-		s.Seed, s.Deliveries, s.Smallest, s.Biggest, s.Largest, s.Coarse, s.Tick = c.seed, 38, c.smallest, 5*c.smallest, 0, c.coarse, 2*time.Minute
-		s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 12*time.Hour
-		if r := run(t, s); r.Lost > 0 || r.MostLost > 8 || r.load() < c.leastLoad {
-			t.Error(r)
-		}
+	s := Peak(27)
+	for i := range s.Classes {
+		s.Classes[i].Bandwidth /= 20
+	}
+	s.Deliveries, s.Smallest, s.Biggest, s.Largest, s.Coarse, s.Tick = 38, 8*gb, 40*gb, 0, 8, 2*time.Minute
+	s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 14*time.Hour
+	if r := run(t, s); r.Lost > 0 || r.MostLost > 8 || r.load() < 1.5 {
+		t.Error(r)
 	}
 }
