@@ -85,6 +85,9 @@ func NewTallies(lots int, upTo State) *Tallies {
 	return t
 }
 
+// Volunteers returns, by lot, those whose copies are not strays. The lists hold until t is next set.
+func (t *Tallies) Volunteers() [][]string { return slices.Clone(t.counted) }
+
 // Set takes all the copies of one lot.
 func (t *Tallies) Set(lot int, copies []Copy) {
 	var n Count

@@ -21,7 +21,7 @@ func (m *trimming) makingWay(short bool) *trimming {
 	m.rule = func(c *Counter, own Witness, others []Witness) bool {
 		return c.Surplus(0, own, others) != nil || c.MakesWay(0, own, others) != nil
 	}
-	m.least = Afforded(m.rosters[0].roster, 0, m.copies)
+	m.least = Afforded(m.rosters[0].roster, 0, m.copies, false)
 	return m
 }
 

@@ -40,6 +40,19 @@ func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnes
 	return slices.DeleteFunc(slices.Clone(named), func(peer network.Peer) bool { return peer.ID == c.Self || held[volunteer(peer)] > share })
 }
 
+// Afforded is [placement.Afforded] for the lot. stripe lists holders by column.
+func (c Census) Afforded(stripe [][]network.Peer) int {
+	volunteers := make([][]string, len(stripe))
+	for column, holders := range stripe {
+		for _, peer := range holders {
+			if listed, _ := c.Roster.Get(peer.ID); listed.Volunteer != "" && listed.Counts() && peer.ID != c.Self && !slices.Contains(volunteers[column], listed.Volunteer) {
+				volunteers[column] = append(volunteers[column], listed.Volunteer)
+			}
+		}
+	}
+	return placement.Afforded(c.Roster, c.Lot, c.Copies, placement.Exposed(c.Geometry.Parity, c.Geometry.Column(c.Lot), volunteers))
+}
+
 // Judge reports whether a copy on this relay is needed, given the copies that the witnesses have proved. silent is
 // the number of witnesses yet to answer, and sure says that their answers can't change the result.
 func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool) {

@@ -1,11 +1,13 @@
 package repair
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 )
@@ -141,6 +143,66 @@ func TestAKeeperAsksForRoomOnlyForALotWithOneCopyOrNoneWhileRoomIsShort(t *testi
 		most := roster.KeeperCount * int(time.Hour/w.policy.Audit)
 		if (min(pleas[0], pleas[1]) > 0) != short || slices.Max(pleas[2:]) > 0 || slices.Max(pleas) > most {
 			t.Errorf("short of room: %v; the pleas by lot: %v", short, pleas)
+		}
+	}
+}
+
+func TestAShortageLeavesNoStripeToTwoVolunteers(t *testing.T) {
+	w := newWorld(t, 4, stripes(1), 1).handOff()
+	w.setShortage(roster.Severe)
+	for lot := range w.g.Lots() {
+		w.thin(lot, 2)
+	}
+	w.run(2 * time.Hour)
+	alone, thirds := map[[2]*relay]int{}, 0
+	for lot := range w.g.Lots() {
+		if holders := w.holdersOf(lot); len(holders) == 2 {
+			alone[[2]*relay(holders)]++
+		} else {
+			thirds++
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(alone))); most != w.g.Parity {
+		t.Errorf("two relays alone hold %d lots of a stripe that can spare %d, and %d lots have a third copy", most, w.g.Parity, thirds)
+	}
+}
+
+func TestARelayChecksThatALotIsExposed(t *testing.T) {
+	w := newWorld(t, 4, stripes(1), 1)
+	w.setShortage(roster.Severe)
+	pair, stripe := []network.Peer{w.relays[0].Peer(), w.relays[1].Peer()}, make([][]network.Peer, w.g.Width())
+	census := Census{Terms: w.terms(), Roster: w.roster, Self: w.relays[2].ID}
+	for column := range w.g.Parity + 1 {
+		if census.Afforded(stripe) != 2 {
+			t.Errorf("a third copy is made although two relays alone hold only %d lots", column)
+		}
+		stripe[column] = pair
+	}
+	if census.Afforded(stripe) != 3 || !Afforded(w.roster, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: pair}, Exposed: true}) {
+		t.Error("an exposed lot gets no third copy")
+	}
+}
+
+func TestAShortageStaysAfterANightOrWhileTheNetworkShrinks(t *testing.T) {
+	w := newWorld(t, 100, stripes(1), 1)
+	for name, c := range map[string]struct {
+		volunteers func(hours float64) int
+		want       time.Duration
+	}{
+		"an outage that takes half an hour to show": {func(hours float64) int { return 100 - int(min(hours*70, 35)) }, 12 * time.Hour},
+		"three leave each hour":                     {func(hours float64) int { return 80 - int(hours*3) }, 2*time.Hour + 20*time.Minute},
+	} {
+		policy := NewPolicy(network.DefaultTimers(1))
+		var watch ShortageWatch
+		var waited time.Duration
+		for ; waited < 24*time.Hour; waited += policy.Audit {
+			r := roster.New(slices.Clone(w.roster.Relays()[:c.volunteers(waited.Hours())])).WithShortage(roster.Severe)
+			if watch.Observe(policy, r, true, policy.Audit); watch.Stays(policy) {
+				break
+			}
+		}
+		if watch.Observe(policy, w.roster.WithShortage(roster.Severe), false, policy.Audit); waited != c.want || watch.Stays(policy) {
+			t.Errorf("%s: copies make way after %v, want %v and only while the record nodes answer", name, waited, c.want)
 		}
 	}
 }

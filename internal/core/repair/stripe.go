@@ -32,6 +32,7 @@ type Gap struct {
 	Leaving    bool            // a draining holder explains it
 	Expected   placement.Count // once the copies that are on their way have arrived
 	Confined   bool            // see [placement.Count.OnlyConfined]
+	Exposed    bool            // it gets a third copy although room is short; see [placement.Exposed]
 	MayWait    bool            // it may wait out the grace for a holder that is away
 }
 

@@ -121,4 +121,6 @@ type RepairOrder struct {
 	InWave bool `cbor:",omitempty"`
 	// Spare asks for one copy more than the sender did. It is heeded only while a draining relay holds the lot.
 	Spare bool `cbor:",omitempty"`
+	// Exposed asks for a third copy although room is short; see placement.Exposed. The relay checks that.
+	Exposed bool `cbor:",omitempty"`
 }

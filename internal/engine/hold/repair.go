@@ -63,7 +63,7 @@ func (m *Machine) ordered(e Order) {
 	listed, _ := m.Facts.Roster().Get(e.From)
 	var accepted []int
 	for _, order := range e.Lots {
-		if refusal := m.queueRepair(e.Delivery, order, share.Volunteer(listed.Volunteer)); refusal == nil {
+		if refusal := m.queueRepair(e.Delivery, order, share.Volunteer(listed.Volunteer), e.IfFreed); refusal == nil {
 			accepted = append(accepted, order.Lot)
 		} else if answer.Refusal == nil || refusal.Code == wire.Conflict {
 			answer.Refusal = refusal
@@ -89,7 +89,7 @@ func checkRepairs(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusa
 	return nil
 }
 
-func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by share.Account) *wire.Refusal {
+func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by share.Account, ifFreed int64) *wire.Refusal {
 	name, g := frame.Lot{Delivery: a.ID, Index: order.Lot}, a.Geometry
 	l := m.lot(name)
 	// The sound rows of a damaged lot may be the last ones, so it is repaired in place.
@@ -107,10 +107,12 @@ func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by 
 		d.Fetch *= int64(g.Data)
 		d.With = m.reader(name, by)
 	}
-	free, refusal := m.room(a, order.Lot)
+	free, refusal := m.roomWith(a, order.Lot, ifFreed)
 	switch {
 	case refusal != nil && l == nil:
 		return refusal
+	case ifFreed > 0 && m.repairs.orders.Admits(&d.Repair, free, m.now):
+		return nil
 	case !m.repairs.orders.Take(&d.Repair, free, m.now):
 		return errBusy
 	case l == nil:

@@ -27,13 +27,13 @@ func (d *job) notePleas(k *keeper, o repair.Order) {
 // makeWay has the relays answer the pleas that are a round old, one after another. That stands for the round in
 // which a real relay's copy is withdrawn. The reading of that copy from two other holders costs nothing here.
 func (w *world) makeWay() {
-	if w.shortFor += trimEvery; !w.roster.ShortOfRoom() {
-		w.shortFor = 0
+	for _, index := range w.live {
+		w.all[index].shortage.Observe(w.policy, w.roster, true, trimEvery)
 	}
 	for _, d := range w.jobs {
 		d.pleas = slices.DeleteFunc(d.pleas, func(p plea) bool {
 			due := w.now-p.at >= trimEvery
-			if due && w.shortFor > w.policy.Shortage && d.needs(p) && w.freeUp(p.target, d.g.LotBytes(p.order.Lot)) {
+			if due && w.all[p.target].shortage.Stays(w.policy) && d.needs(p) && w.freeUp(p.target, d.g.LotBytes(p.order.Lot)) {
 				d.startOrder(p.by, p.target, p.order)
 				w.accept(d)
 			}

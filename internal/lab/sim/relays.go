@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/repair"
 	"baton/internal/core/roster"
 )
 
@@ -34,10 +35,11 @@ type relay struct {
 	up, down line
 	// noticeAt is when the roster and the keepers learn that it is gone.
 	noticeAt  time.Duration
-	backAt    time.Duration // when it returns
-	leaveAt   time.Duration // if stays have a shape
-	withdrawn int64         // bytes that it is about to delete
-	shift     *shift        // nil if it has no limits
+	backAt    time.Duration        // when it returns
+	leaveAt   time.Duration        // if stays have a shape
+	withdrawn int64                // bytes that it is about to delete
+	shift     *shift               // nil if it has no limits
+	shortage  repair.ShortageWatch // since it last started
 	accounts
 
 	joined time.Duration
@@ -109,6 +111,7 @@ func (f *fleet) join() {
 func (f *fleet) checkIn(index relayIndex) {
 	r := &f.all[index]
 	r.alive, r.listed, r.returns, f.live = true, true, false, append(f.live, index)
+	r.shortage = repair.ShortageWatch{}
 	if s := f.scenario; s.Shape > 0 {
 		hours := math.Pow(f.rng.ExpFloat64(), 1/s.Shape) / math.Gamma(1+1/s.Shape) / s.Churn
 		r.leaveAt = f.at + time.Duration(min(hours, 1e6)*float64(time.Hour))

@@ -34,21 +34,19 @@ type trade struct {
 	aside []*lotstore.Lot
 }
 
-// makeWay gives up copies beyond their lots' second for lots that have one or none, once the network has been short of
-// room for hours; see [placement.Counter.MakesWay]. As in [relay.trim], a copy is off the record for a round first.
+// makeWay gives up copies beyond their lots' second for lots that have one or none, once a shortage of room
+// stays; see [placement.Counter.MakesWay]. As in [relay.trim], a copy is off the record for a round first.
 // Time is counted in rounds, so a computer that has slept has seen no shortage meanwhile.
 func (r *relay) makeWay(ctx context.Context) error {
 	var trades []trade
-	var shortFor time.Duration
+	var shortage repair.ShortageWatch
 	for policy := repair.NewPolicy(r.net.Timers); wait.Sleep(ctx, policy.Audit) == nil; {
-		if shortFor += policy.Audit; !r.seesShortage() {
-			shortFor = 0
-		}
+		shortage.Observe(policy, r.follower.Roster(), r.follower.Fresh(), policy.Audit)
 		for _, t := range trades {
 			r.settle(ctx, policy, t)
 		}
 		trades = nil
-		if pleas := r.pleas.take(); shortFor > policy.Shortage {
+		if pleas := r.pleas.take(); shortage.Stays(policy) {
 			trades = r.offerTrades(ctx, pleas)
 		}
 	}
@@ -118,37 +116,67 @@ func (r *relay) thirdCopies(ctx context.Context) iter.Seq[*lotstore.Lot] {
 	}
 }
 
-// settle deletes a trade's copies and orders its lot, if all still holds. It takes back the copies that it keeps.
+// settle deletes a trade's copies and orders its lot, if all of it still holds and the order will be taken. Otherwise it
+// takes all the copies back. Reading the other copies takes long, so the rest is checked after that.
 func (r *relay) settle(ctx context.Context, policy repair.Policy, t trade) {
 	defer takeBack(t.aside)
-	for _, lot := range t.aside {
-		if !r.seesShortage() || !r.lacksOnlyRoom(t.bytes()) || !r.needs(ctx, &t.plea) || !r.mayGo(ctx, policy, lot, &t.plea) || !lot.DropSurplus() {
+	isDue := func() bool { return r.seesShortage() && r.lacksOnlyRoom(t.bytes()) && r.needs(ctx, &t.plea) }
+	var freed int64
+	read := make([][]placement.Witness, len(t.aside))
+	for i, lot := range t.aside {
+		if !isDue() {
+			return
+		} else if read[i] = r.readBetterCopies(ctx, policy, lot); read[i] == nil {
 			return
 		}
-		r.metrics.yieldedBytes.Add(float64(lot.Bytes()))
-		r.log.Info("a copy beyond its lot's second made way", "delivery", lot.Admitted().ID.Short(), "lot", lot.Index(), "for", t.delivery.ID.Short(), "its lot", t.order.Lot)
+		freed += lot.Bytes()
 	}
-	if _, err := r.postOrder(ctx, hold.Order{From: t.from, Delivery: t.delivery, Lots: []wire.RepairOrder{t.order}}); err != nil {
+	began := time.Now()
+	if !isDue() {
+		return
+	}
+	for i, lot := range t.aside {
+		if !r.mayGo(ctx, lot, read[i]) {
+			return
+		}
+	}
+	order := hold.Order{From: t.from, Delivery: t.delivery, Lots: []wire.RepairOrder{t.order}, IfFreed: freed}
+	if answer, err := r.postOrder(ctx, order); freed == 0 || err != nil || answer.Refusal != nil || !r.seesShortage() || wait.Since(began) >= censusLife {
+		return // with nothing to free, that was the order itself
+	}
+	for _, lot := range t.aside {
+		if lot.DropSurplus() {
+			r.metrics.yieldedBytes.Add(float64(lot.Bytes()))
+			r.log.Info("a copy beyond its lot's second made way", "delivery", lot.Admitted().ID.Short(), "lot", lot.Index(), "for", t.delivery.ID.Short(), "its lot", t.order.Lot)
+		}
+	}
+	order.IfFreed = 0
+	if _, err := r.postOrder(ctx, order); err != nil {
 		r.log.Debug("could not order the lot for which room was made", "err", err)
 	}
 }
 
-// mayGo reports whether a withdrawn copy may be deleted for a plea. It reads the whole lot from two better holders.
-// That takes long, so it then checks all the rest again.
-func (r *relay) mayGo(ctx context.Context, policy repair.Policy, lot *lotstore.Lot, p *plea) bool {
+// readBetterCopies reads the whole of a withdrawn copy's lot from two better holders, and returns them, or else nil.
+func (r *relay) readBetterCopies(ctx context.Context, policy repair.Policy, lot *lotstore.Lot) []placement.Witness {
 	a, read := lot.Admitted(), r.betterHolders(ctx, lot, makesWay)
 	head, err := lot.Head()
-	if read == nil || err != nil {
-		return false
+	if err != nil {
+		return nil
 	}
 	for _, w := range read {
 		call, cancel := context.WithTimeout(ctx, policy.FetchTimeout(a.Geometry))
 		err := holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}.ReadLot(call, w.Relay.Peer(), lot.Index(), head.Pieces)
 		if cancel(); err != nil {
 			r.log.Debug("a copy stays, since another can't be read", "delivery", a.ID.Short(), "err", err)
-			return false
+			return nil
 		}
 	}
+	return read
+}
+
+// mayGo reports whether a withdrawn copy may be deleted, since the holders that were read still have the lot, and its
+// stripe can spare it.
+func (r *relay) mayGo(ctx context.Context, lot *lotstore.Lot, read []placement.Witness) bool {
 	wasNotRead := func(w placement.Witness) bool {
 		return !slices.ContainsFunc(read, func(other placement.Witness) bool { return other.Relay.ID == w.Relay.ID })
 	}
@@ -157,9 +185,7 @@ func (r *relay) mayGo(ctx context.Context, policy repair.Policy, lot *lotstore.L
 			return c.MakesWay(lot, own, slices.DeleteFunc(others, wasNotRead))
 		}
 	}
-	began := time.Now()
-	return r.needs(ctx, p) && r.outlasts(ctx, lot, r.askHolder) && r.betterHolders(ctx, lot, byThoseRead) != nil &&
-		r.seesShortage() && wait.Since(began) < censusLife
+	return r.outlasts(ctx, lot, r.askHolder) && r.betterHolders(ctx, lot, byThoseRead) != nil
 }
 
 // A hearing finds out what a relay that the keepers name holds of a stripe.

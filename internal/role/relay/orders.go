@@ -111,7 +111,7 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	if job.Spare && slices.ContainsFunc(r.others(found.Of(job.Lot)), func(w placement.Witness) bool { return w.Relay.Draining }) {
 		census.Copies++
 	}
-	census.Copies = placement.Afforded(census.Roster, job.Lot, census.Copies)
+	census.Copies = census.Afforded(holders)
 	short := r.isShort(ctx, a, census, witnesses, max(job.Timeout, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }

@@ -6,7 +6,7 @@
 # CONTROL=1: a fresh relay joins for each one that leaves. Needs jq.
 . "${BUGS:?}/prelude.sh"
 as() { BATON_HOME=$N/users/$1 $B "${@:2}" --timeout 30s --json 2>/dev/null; }
-hour=15 disk=35000000; up --relays 16 --capacity $disk --time-scale $((3600 / hour)) --users alice,bob,carol,dave
+hour=15 disk=${DISK:-35000000}; up --relays 16 --capacity $disk --time-scale $((3600 / hour)) --users alice,bob,carol,dave
 for who in alice carol dave; do
   head -c 31000000 /dev/urandom >$who.mov
   ids+=($(as $who send $who.mov --to bob | jq -r '.delivery // empty' | grep .)) || exit 2
@@ -15,7 +15,7 @@ one=$(($(cat $N/relay-*/store/lots/*.lot | wc -c) / 3))
 files() { printf "%s\n" $N/relay-*/store/lots/*.lot | sort; }
 copies() { files | sed 's,.*/,,' | cut -d- -f1,2 | sort | uniq -c | awk '{print $1}'; }
 lots=$(copies | wc -l); places=$((disk / (one / lots)))
-((10 * 9 * disk > 24 * one && 10 * 9 * disk <= 25 * one)) || fail "nine relays have room for 2.5 copies only with disk=$((25 * one / 90))"
+[ "$DISK" ] || ((10 * 9 * disk > 24 * one && 10 * 9 * disk <= 25 * one)) || fail "nine relays have room for 2.5 copies only with disk=$((25 * one / 90))"
 for relay in {0..8}; do
   [ "$CONTROL" ] && { $B dev add --dir $N --relays 1 >/dev/null || exit 2; }
   kill -9 "$(jq ".nodes[] | select(.name == \"relay-$relay\").pid" $N/cluster.json)" && mv $N/relay-$relay/store $W/gone-$relay || exit 2
