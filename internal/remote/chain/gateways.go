@@ -56,6 +56,13 @@ func LearnGateways(ctx context.Context, client *transport.Client, net *network.N
 	return fault.Later.Errorf("only %d of the %d record nodes have shown the network's gateways", answered, len(present.Records))
 }
 
+// MergeGateways adopts the lists by the present root key that one record node has, if it answers and they are later.
+func MergeGateways(ctx context.Context, client *transport.Client, net *network.Network, node network.Peer) {
+	if news, err := transport.Do(ctx, client, node, wire.Gateways, wire.GatewayNews{}); err == nil {
+		_ = news.Give(net.TakePresentGateways) // it may lie
+	}
+}
+
 // A Swap is the outcome of [SwapGateways].
 type Swap struct {
 	Answered int // the record nodes that answered

@@ -87,7 +87,13 @@ func (n *node) mergeAll(ctx context.Context, t *tenure, peer network.Peer) (merg
 		}
 		m.pledges = &pledges
 	}
-	return m, n.mergeFrom(ctx, t.net, peer, !t.isReady() && t.net.IsRecordNode(n.key.ID()))
+	err := n.mergeFrom(ctx, t.net, peer, !t.isReady() && t.net.IsRecordNode(n.key.ID()))
+	if err == nil && !t.isReady() { // a node that is new, or was away, has not been told of a removed gateway
+		quick, cancel := transport.WhileMoving(ctx, sumsTimeout)
+		defer cancel()
+		chain.MergeGateways(quick, n.client, t.net, peer)
+	}
+	return m, err
 }
 
 // mergeFrom returns nil once the node has all that peer had at the call.
