@@ -59,7 +59,7 @@ func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Ne
 
 // Heed refuses a link of another network. Otherwise it adopts what the link says of later epochs, and of whom to
 // ask for them.
-func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
+func (h *Home) Heed(_ context.Context, link network.DeliveryLink) error {
 	if !h.knowsFile(link.File) {
 		return fmt.Errorf("%w than %q", ErrOtherNetwork, h.Network.Name)
 	}

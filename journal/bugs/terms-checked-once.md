@@ -17,6 +17,8 @@ The first report named only the missing look. With that alone the correction wou
 
 Following every change before the handoff was tried first. A stream of changes could then keep outdating the roll call (reasoned), so all but the first wait for the look afterwards, which needs no further read.
 
+With round trips of 600 ms the first form of its test never ended. The send was handed off, and then counted its copies again and again, as a correction on a very slow line is known to. That loop does not pass through the new look, but the case was not repeated on the unchanged program. The test has 200 ms.
+
 Each side now writes and then reads the other, as for [revocations](../../internal/role/sender/carry.go). So either the send sees the new term, or `expire` sees the handoff and warns.
 
 **Not taken.** `expire` could change all versions. But shortening the old one is the usual way to end only that, and a term that is lengthened unasked keeps data that the sender wanted deleted.
