@@ -40,7 +40,7 @@ Scripts and old tests disagreed in three places. On the disk, the next card and 
 
 ## What a new tester found in half an hour
 
-Eleven scripts, against the first version that landed. All were mended. Most were our own wrong guesses.
+Eleven scripts against the first version that landed, and one against the next. All were mended. Most were our own wrong guesses.
 
 | Wrong guess | What happened | Now |
 |---|---|---|
@@ -49,7 +49,7 @@ Eleven scripts, against the first version that landed. All were mended. Most wer
 | A first delivery is always harmless | Bob's spot was rendered again, and went to Carol with Bob's quote | A file in common with the last client's card holds it |
 | One recipient in common means the same job | Both commands named the archive, so Carol's spot went to Bob | Anyone whom the command has dropped holds a correction |
 | Half of the smaller one is enough for kin | A template's LUT went alone as version 1. One cancel then held every later card, for good | What went with another card too makes no kin |
-| All folders share their patterns | The lab's folder was held for editorial's `--exclude` | Only acts cross folders |
+| All folders share their patterns | The lab's folder was held for editorial's `--exclude` | Acts cross folders, and patterns only with a card that is moved. The first fix forgot those, which the tester found too |
 | A handoff is true for a minute | It was cancelled behind a slow hook, which wiped the card | The record is always read. Only the count of copies stands for a minute |
 | An absent path is safe to name | A repeated event wiped the card that came next | A program gets a path where nothing can lie. An empty one would turn `rm -r "$BATON_PATH"/*` on the root |
 | A change time shows a new marker | `chmod -R` renewed it, and so did a rename of the card | Birth and modification times, compared with the kin's markers |

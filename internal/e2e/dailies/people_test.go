@@ -4,6 +4,7 @@ package dailies
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -231,8 +232,23 @@ func TestAnotherFolderHasItsOwnPatternsAndPeople(t *testing.T) {
 		s.expect(s.once("--exclude", "*.ari"), 0, "handed_off A001")
 		card := s.path("A001")
 		s.dir = s.t.TempDir()
-		ct.Check(s.t, os.Rename(card, s.path("A001")))
+		s.write(treetest.Files{"A001": treetest.Folder})
+		for _, name := range []string{"proxy.mov", "clip.ari"} { // as a copy that keeps the times
+			ct.Check(s.t, os.Link(filepath.Join(card, name), s.path("A001/"+name)))
+		}
 		s.expect(s.onceFor("carol"), 0, "handed_off A001")
+	})
+}
+
+func TestACardTakesItsPatternsAlongToAnotherFolder(t *testing.T) {
+	play(t, func(s scene) {
+		s.needBirthTimes()
+		s.write(treetest.Files{"A001/a": "a clip", "A001/fees.pdf": "fees"})
+		s.expect(s.once("--exclude", "*.pdf"), 0, "handed_off A001")
+		card := s.path("A001")
+		s.dir = s.t.TempDir()
+		ct.Check(s.t, os.Rename(card, s.path("A001")))
+		s.expect(s.once(), 5, "held A001 excluded")
 	})
 }
 

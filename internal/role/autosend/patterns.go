@@ -41,14 +41,14 @@ func (r *run) lacking(patterns []string) []string {
 }
 
 // withheld returns the card's paths that the noted patterns leave out, or those with which its kin have gone from
-// this folder. Another folder has another command.
+// this folder, or before it was moved here. A copy in another folder has only that one's command.
 func (t *try) withheld(files *source.Source, found traces, kin []version) (inners []string, _ error) {
 	if found.barred {
 		inners = append(inners, "")
 	}
 	noted := found.withheld
 	for _, k := range kin {
-		if k.local && !k.byHand {
+		if (k.local || found.of[k.id].moved) && !k.byHand {
 			patterns, _, err := sender.Patterns(t.user.Home, k.id)
 			if noted = append(noted, patterns...); err != nil {
 				return nil, err

@@ -10,12 +10,14 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/files/source"
 	"baton/internal/home/memo"
+	"baton/internal/system/disk"
 )
 
 // A trace is what the notes say of one delivery.
 type trace struct {
 	paths           []string // at which it was begun or settled
 	local           bool     // one of them is in this folder
+	moved           bool     // one of them had the very file or folder that is the card now
 	byHand, dropped bool
 	vouched         bool // see [cardNote.Vouched]
 	twin            string
@@ -48,6 +50,7 @@ func (t *try) findTraces(ctx context.Context, now entries) (traces, error) {
 			was := found.of[id]
 			was.paths, was.local = append(was.paths, l.pathOf(n)), was.local || l.key == t.ledger.key
 			was.dropped, was.vouched = was.dropped || slices.Contains(n.Dropped, id), was.vouched || id == n.Vouched
+			was.moved = was.moved || t.isFrom(n.Origin)
 			found.of[id] = was
 		}
 		for _, id := range n.ByHand {
@@ -59,16 +62,19 @@ func (t *try) findTraces(ctx context.Context, now entries) (traces, error) {
 	alike := findAlike(now, slices.SortedFunc(maps.Keys(found.of), delivery.Compare), t.shelf())
 	found.seeds = slices.Clone(alike)
 	each(func(l *ledger, n cardNote) {
-		isIt := l.pathOf(n) == t.path || t.origin.Known() && n.Origin == t.origin
+		isIt := l.pathOf(n) == t.path || t.isFrom(n.Origin)
 		if isIt {
 			found.seeds = slices.Concat(found.seeds, n.last(), n.ByHand)
 		}
 		isAlike := slices.ContainsFunc(append(slices.Clip(n.Tried), n.Delivery), func(id delivery.ID) bool { return slices.Contains(alike, id) })
-		if l.key == t.ledger.key && (isIt || isAlike || t.origin.Known() && n.WithheldFrom == t.origin) {
+		isLocal := l.key == t.ledger.key && (isIt || isAlike)
+		if isLocal {
+			found.markers = append(found.markers, n.Marker)
+		}
+		if isLocal || t.isFrom(n.WithheldFrom) {
 			patterns := t.lacking(stringsOf(n.Withheld))
 			rest, _ := source.Without(patterns, t.Dir, []string{string(n.Name)}) // an earlier run has checked them
 			found.withheld, found.barred = append(found.withheld, patterns...), found.barred || len(rest) == 0
-			found.markers = append(found.markers, n.Marker)
 		}
 		if settled := found.of[n.Delivery]; (isIt || isAlike) && l.pathOf(n) != t.path && l.isAsSent(ctx, n, t.advance) {
 			settled.twin = max(settled.twin, string(n.Name))
@@ -77,6 +83,8 @@ func (t *try) findTraces(ctx context.Context, now entries) (traces, error) {
 	})
 	return found, nil
 }
+
+func (t *try) isFrom(origin disk.Origin) bool { return origin.Known() && origin == t.origin }
 
 // A shelf has the files of deliveries. An outline is much cheaper to get.
 type shelf struct {
