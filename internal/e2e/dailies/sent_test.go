@@ -114,7 +114,7 @@ func TestACardIsNotSentOnceItsDeliveryIsGone(t *testing.T) {
 	t.Parallel()
 	for reason, end := range map[string]func(s scene){
 		"cancelled": func(s scene) { s.run(s.alice, "cancel", s.newest()) },
-		"expired":   func(s scene) { time.Sleep(40 * time.Minute) },
+		"expired":   func(scene) { time.Sleep(40 * time.Minute) },
 		"lost": func(s scene) {
 			relay := s.Relays()[0]
 			ct.Check(s.t, relay.Kill())

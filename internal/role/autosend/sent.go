@@ -45,11 +45,12 @@ func isDeserted(r *record.Record) bool {
 // standing returns a delivery's state, or [desertedState], or [lostState] if it is to count the copies.
 func standing(ctx context.Context, user *account.Account, id delivery.ID, count bool) (record.State, error) {
 	known, err := user.Read(ctx, id, "")
-	if err != nil {
+	switch {
+	case err != nil:
 		return "", err
-	} else if isDeserted(known) {
+	case isDeserted(known):
 		return desertedState, nil
-	} else if known.State != record.InCustody || !count {
+	case known.State != record.InCustody || !count:
 		return known.State, nil
 	}
 	viewer, err := user.Viewer()
