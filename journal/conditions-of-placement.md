@@ -23,7 +23,7 @@ The wrong guess was that a good pick gives a good handoff. An upload races its h
 The first version waited while that *copy* gained rows. With two slow relays among eight, 11 of 48 lots still ended in one region, since a slow relay fills its lots in turn. It now waits while the *relay* gains rows of any lot, and no lot does.
 Relays that never finish can't hold a send for ever: after four further holders a lot takes any relay, and the sender is warned.
 
-A second model then found two faults of this wait on real programs. One slow server beside three in an office held every send (113 s against 17), although no promise covers a region with three quarters of the relays. And relays of 200 kbit/s were waited for and then dropped, since a row took them over 10 s. The wait is now only for a promised region, and allows for the relay's declared line (`TestOnlyAPromisedRegionIsWorthAWaitForVerySlowRelays`). That was tested in the model only.
+A second model then found two faults of this wait on real programs. One slow server beside three in an office held every send (113 s against 17), although no promise covers a region with three quarters of the relays. And relays of 200 kbit/s were waited for and then dropped, since a row took them over 10 s. The wait is now only for a promised region, and allows for the relay's declared line (`TestOnlyAPromisedRegionIsWorthAWaitForVerySlowRelays`). The first send then took 3 s, and the second 223 s with no lot left at home. Only the script `very-slow-region-is-dropped` shows the second fault, since the model feeds a slow holder at full speed.
 
 ## A third of the relays
 

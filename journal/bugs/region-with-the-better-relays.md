@@ -1,6 +1,6 @@
 # The region with the better relays got all copies
 - Rows: A1 of the list at bb3da490
-- Scripts: region-with-faster-relays-takes-all-copies
+- Scripts: region-with-faster-relays-takes-all-copies, very-slow-region-is-dropped, one-slow-server-holds-the-send
 - Tests: TestAnUploadBearsEveryPromisedLossOnUnevenNetworks, TestNoThirdOfAFewUnequalRelaysTakesASmallPackage, TestThreeShiftsCoverEveryHourOfEveryLot, TestSlowHoldersInAnotherRegionAreWaitedFor, TestKeepersSpreadWhatTheSenderLeftInOneRegionOnceThereIsRoom, TestWhatTheOtherRelaysHaveNoRoomForIsNamed
 - State: mended
 - Cost: a send waits until the slower regions have one copy of each lot, and a small one uses two thirds of few relays. Keepers add a fourth copy to a lot that bb3da490 left in one region
