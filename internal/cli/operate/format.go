@@ -80,8 +80,11 @@ func checkRunningProgram(ctx context.Context, node *nodedir.Node, after *network
 	if err != nil || draft.Format == 0 {
 		return err
 	}
+	const restart = "restart the node with this program, and approve again"
 	if state, err := recordState(ctx, node); err == nil && !state.Knows(draft.Format) {
-		return fault.WithHint(fault.Usage.Errorf("format %d is too new for the program that this node runs", draft.Format), "restart the node with this program, and approve again")
+		return fault.WithHint(fault.Usage.Errorf("format %d is too new for the program that this node runs", draft.Format), restart)
+	} else if err == nil && state.Admits == 0 {
+		return fault.WithHint(fault.Usage.Errorf("this node runs an earlier program, which would not see the approval"), restart)
 	}
 	return nil
 }

@@ -107,6 +107,7 @@ func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 	}
 	if node.Network != nil {
 		_ = given.Recall(node.Network.First().Offers()) // it fails only to store, and given is stored below
+		_ = given.Learn(node.Network)                   // the node's lists of gateways, unless a root key that given has replaced signed them
 	}
 	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() || node.Network.First().Offers() < given.First().Offers() { // write only a change, so that a node starts on a full disk
 		node.Network = given.Newest()

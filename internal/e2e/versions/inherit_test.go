@@ -112,7 +112,7 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 			v1 := console.Last[baton.Handoff](c, "alice send --to bob", first).Delivery.String()
 			if again != "" {
 				ct.Fails(c, c.Try("alice send --replaces", v1, second), 2, "office", "--no-exclude")
-				second += " --exclude " + again
+				second += " --again --exclude " + again // a folder inside lacks most of the files
 			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send --replaces", v1, second).Delivery.String())
 			c.Says(files, "film")

@@ -150,7 +150,8 @@ func (a *Authority) CheckCurrent() error {
 	if next := a.Draft().Root; a.heard || next == (identity.ID{}) || next == a.Network.Root() {
 		return nil
 	}
-	return fault.WithHint(fault.Later.Errorf("the record nodes don't answer, and the draft in %s may have replaced its root key", a.Dir), offlineHint)
+	return fault.WithHint(fault.Later.Errorf("the record nodes don't answer, and the draft in %s may have replaced its root key", a.Dir),
+		offlineHint+"; while the draft still waits, the folder signs only where the record nodes answer")
 }
 
 // offlineHint says how a folder learns what it can't ask.

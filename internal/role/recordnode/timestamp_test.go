@@ -70,7 +70,7 @@ func TestTermsOfFormat1(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n, ctx := startNet(t, netOptions{}), t.Context()
-		editor := sender.Editor{Home: &home.Home{Key: n.alice.Key, Network: n.Net}, Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil)}
+		editor := sender.Editor{Home: &home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil)}
 		for range 10 {
 			d := n.plant(statement.Offer{Format: statement.Format1, Expires: time.Hour}, 0, 1, 2, 3, 4)
 			var group sync.WaitGroup

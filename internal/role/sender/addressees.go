@@ -122,7 +122,12 @@ func (a Addressees) spelledAs(known *record.Record) Addressees {
 		a.Teams[i].Name = spell(team.Name, func(line record.Recipient) string { return line.Team })
 	}
 	for i, name := range a.Links {
-		a.Links[i] = spell(name, func(line record.Recipient) string { return line.Link })
+		a.Links[i] = spell(name, func(line record.Recipient) string {
+			if line.Revoked { // the house gets a new link anyway
+				return ""
+			}
+			return line.Link
+		})
 	}
 	return a
 }
