@@ -18,7 +18,7 @@ func TestThePageRevokesATeamOnlyByItsName(t *testing.T) {
 			}
 			m.confirm("Revoke")
 			m.seeIn("tr", "Lab", "Revoked")
-			next := m.alice.Run(m.t.Context(), "send", u.source, "--replaces", id, "--to-any", "Lab=dave")
+			next := m.alice.Run(m.t.Context(), "send", "teams_test.go", "--replaces", id, "--to-any", "Lab=dave")
 			if itself {
 				ct.Fails(m.t, next, 1, "you have revoked Lab")
 			} else {
