@@ -154,7 +154,9 @@ func TestTheLastOfAMonthlyLimit(t *testing.T) {
 			for _, user := range crowd {
 				c.Start(user+" receive --out ./"+user, id)
 			}
-			c.Await("it rests", time.Hour, func() bool { return c.Relay("relay-0").Resting != "" })
+			c.Await("it rests", time.Hour, func() bool { // for a moment between work and rest it does not answer
+				return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting: ")
+			})
 			c.Receives("bob", id, "film")
 		})
 	})
