@@ -17,6 +17,17 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [changes-in-detail](changes-in-detail.md): every change and fix of each release, which the changelog only sums up.
 - [refused-work](refused-work.md): the work that failed CI, and where it is kept.
 
+## Since commit bb3da490
+
+- [conditions-of-placement](conditions-of-placement.md): promises are conditions of placement.
+- [eased-checks](eased-checks.md): two checks that were eased after they failed.
+- [five-rules-for-cards](five-rules-for-cards.md): five rules for cards.
+- [format-in-force](format-in-force.md): counting only the nodes that know the format.
+- [knowing-an-object-again](knowing-an-object-again.md): how baton knows an object again.
+- [margin-for-chance](margin-for-chance.md): a margin for chance at every size.
+- [one-verdict-for-updates](one-verdict-for-updates.md): one verdict for updates of folders and buckets.
+- [tests-apart](tests-apart.md): tests apart, on eight cores.
+
 ## Rules in place of guesses
 
 - [keeping-old-files](keeping-old-files.md): an update moves what it takes away.

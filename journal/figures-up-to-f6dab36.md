@@ -378,7 +378,7 @@ A delivery is lost when 7 lots of one stripe have no honest copy. Cells are the 
 | Churn doubles for a day, among 200 relays | FULL | 0; 2, 1, 1 | 10; 7, 2, 8 |
 | The same when half of the relays have no open port | FULL `--outbound 0.5` | 0; 1, 1, 1 | not simulated |
 
-FULL stands for `--history 30d --doubles-at 2h --for 26h --outages=false --relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m`, a network as full as admission allows. In the third row, repair fell far behind on the first seed, and 836 lots lost their last copy. The table was made when admission promised up to a fifth more among 200 relays. With today's admission and three days of doubling (`--for 74h`), that seed loses nothing, and no stripe lacks more than one lot. Those runs, and the runs of crowds with repair under way, were made when recipients went ahead of routine repair. The simulator now gives repair four fifths of a crowded uplink, which is [more than real lines do](../docs/known-issues.md).
+FULL stands for `--history 30d --doubles-at 2h --for 26h --outages=false --relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m`, a network as full as admission allows. In the third row, repair fell far behind on the first seed, and 836 lots lost their last copy. The table was made when admission promised up to a fifth more among 200 relays. With today's admission and three days of doubling (`--for 74h`), that seed loses nothing, and no stripe lacks more than one lot. Those runs, and the runs of crowds with repair under way, were made when recipients went ahead of routine repair. The simulator now gives repair four fifths of a crowded uplink, which is [more than real lines do](../README.md#known-issues).
 
 [Further runs](earlier-figures.md#durability-simulated) cover tripled churn, attacks and whole months, and lose no delivery. One of them **misses** its goal: with 30% of the relays away for ten hours, 11 lots lost their last copy after waiting an hour for repair.
 

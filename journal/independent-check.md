@@ -146,7 +146,7 @@ Four runs of 60 to 120 s, at a load of up to 204 on 32 cores:
 | 1 | 4 | 6 | 26 | 27 | three about one heal. The rig's fault: its recipient had never collected the key, and rightly exited with 3. She now receives first |
 | 2 | 12 | 10 | 73 | 47 | three about one card. **The product, and mended**: after an interrupted cancel, autosend took its own upload for a rival, and held the card |
 | 3, with that fix | 9 | 9 | 97 | 47 | two about one heal, which died of SIGHUP while the rig had paused it, and so was not run again. The shell that had started the rig ended in that second. We infer that cause, and did not repeat it |
-| 4 | 22 | 10 | 84 | 40 | one upload was left behind. **The product, and [open](../docs/known-issues.md)**: a stop interrupted the cancel of a changed card's upload. The next send warns, leaves it and starts anew. The card arrived. The rule was left strict |
+| 4 | 22 | 10 | 84 | 40 | one upload was left behind. **The product, and [open](../README.md#known-issues)**: a stop interrupted the cancel of a changed card's upload. The next send warns, leaves it and starts anew. The card arrived. The rule was left strict |
 
 No version had a wrong byte, no card went twice, and no excluded file was handed off after a person's correction. Every heal that ended with 0 had put each lot on a disk, and its delivery had the files.
 

@@ -2,7 +2,79 @@
 
 One page for each cause, those that are not wholly mended first. Models found, mended and tested them all. A script that a page names is in `scripts/bugs`, unless [a Go test has taken its place](../fewer-scripts.md#dropping-scripts).
 
-## Since commit f6dab36
+## Since commit bb3da490
+
+Rows are those of the list of known bugs at that commit. The [README](../../README.md#known-issues) also has the open bugs for which no fix has been tried.
+
+| Rows | Cause | State | Cost |
+|---|---|---|---|
+| A2 | [Full networks of 8 to 200 relays lost deliveries under the promised churn](churn-loses-among-few.md) | mended from 16 volunteers on, except where the floor for four steady servers decides | 16 volunteers admit an eighth of what they did, 64 under half, and 200 a tenth less. From 16 to 63 volunteers a package of 1 GB or more has a tenth more parity |
+| A4 and parts of A13 | [A shortage withheld, kept and deleted the wrong third copies](shortage-and-third-copies.md) | mended in part. Unequal disks, regions and uplinks still hide a shortage | among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later |
+| A7 | [An ETag that outlasts an edit lost the edit, and gave wrong receipts](etag-outlasts-an-edit.md) | mended, except for an edit that keeps the ETag and the size within two seconds of the last write | one more request for each object that is replaced or has parts, and a second line of notes for each object. What bb3da490 noted is read once more, and so is an object whose join a stop has interrupted |
+| A14 | [An update replaced an edited file of which the home had no checksum](edit-replaced-without-a-checksum.md) | mended, except where the times show nothing | a touched file needs `baton check` first, if the home has no checksums |
+| B1 | [`autosend` sent what a person had kept back](card-sent-against-a-persons-will.md) | mended, but for a card that is copied and changed, and a correction by hand that is not yet on record | a consent for each late file of a card that a person has cancelled or corrected, and for a card whose recipients or patterns the command has lost |
+| B2 | [Old files and a symlink's target went out](old-files-and-links-go-out.md) | mended. Access lists other than Linux's POSIX ones are not seen | where an access list is involved, only the recipient can enter the old files. A folder of old files must be renamed to be sent |
+| B8 | [A saved password, a copied excluded file, and a contact's old key](leftovers-of-keys-and-patterns.md) | the first is mended, and the others in part | one more question after a sent file is restored from an excluded backup, and one for an old delivery to people who are no contacts |
+| C2, and part of A11 | [Commands overlooked a package's other versions](versions-overlooked-each-other.md) | mended, but for two sentences of the page's form | a list reads a replaced delivery's successors if neither it nor the cache has them. A receive of a replaced version reads one more record, for 3 s at most |
+| D3 | [A bucket's errors were repeated for ever, or were fatal though they pass](bucket-errors-in-the-wrong-class.md) | mended, except that a rerun can still take a killed run's late write for another program's, once | a source of keys that fails for over five minutes now ends a transfer with 75 |
+| E1 and part of D4 | [A card went twice, stayed held, or lost its place](card-sent-twice-or-held-for-good.md) | mended. A card in line can still lose its place to the first try of a new card, and a correction at each try | a held card is scanned every five minutes. A card that is renamed during its upload starts anew |
+| new | [A guest who joins a renamed network makes links that nobody can open](joined-guest-makes-dead-links.md) | open | none |
+| new | [A hook that is stuck on the last event is never reported to the other hooks](stuck-ingest-is-never-reported.md) | open | none |
+| new | [A new monthly limit or new hours make a relay rest at once, with no handing on and no warning](new-limit-rests-with-the-only-copy.md) | open | none |
+| new | [A refused `join` leaves a key that blocks `key restore`](refused-join-blocks-the-restore.md) | open | none |
+| new | [A run with other `--mail-events` uses up a mail's events](mail-for-other-events-uses-up-overdue.md) | open | none |
+| new | [After one slip in a rescue's draft, the tools' advice keeps the network down for good](instead-can-never-rescue.md) | open | none |
+| new | [Any file of the network lifts a restored folder's guard, so a removed gateway still comes back](any-file-freshens-a-restored-folder.md) | open | none |
+| new | [Record nodes that wait to join outvote the real ones in the alerts](waiting-record-nodes-outvote-the-alerts.md) | open | none |
+| new | [Taking the last member out of a group stops a watch for all its senders](emptied-group-stops-the-whole-watch.md) | open | none |
+| new | [The same send starts anew if its group has changed, and waits behind its own upload](changed-group-waits-behind-its-own-upload.md) | open | none |
+| new | [While a draft with a new key waits, the offline root can remove no gateway, and the advised step changes nothing](waiting-key-draft-locks-the-offline-root.md) | open | none |
+| A1 | [The region with the better relays got all copies](region-with-the-better-relays.md) | mended | a send waits until the slower regions have one copy of each lot, and a small one uses two thirds of few relays. Keepers add a fourth copy to a lot that bb3da490 left in one region |
+| A2 | [A late copy was ordered again from the same busy holders](late-copy-is-ordered-again.md) | mended | a relay that stalls gets the longer wait too. With 2 stallers among 40, 26 lots lost their last copy in two days, against 17, and no delivery was lost |
+| A3 | [A holder off the roster stopped the repair of its lots](unlisted-holder-stops-repair.md) | mended | such a lot is ordered alone, and not with the others of its stripe |
+| A3 | [A lost placement left a delivery `short` for good](lost-placement-is-short-for-good.md) | mended | one more copy of each of that holder's lots that lies outside its window |
+| A3 | [A shortage put rebuilds off for ever](shortage-never-rebuilds.md) | mended | rebuilds come sooner while room is short |
+| A3 | [After a crash, an old folder passed for the present one](old-disk-after-a-crash.md) | mended | none |
+| A3 | [Rebuilds rested for a day](rebuilds-rest-for-a-day.md) | mended | three more orders before a lot with bad parity rests. A rebuild that waits for an input holds up its relay's other rebuilds |
+| A5 | [Nodes that lacked the format were counted](old-nodes-counted.md) | mended | in format 3, a record node of f6dab36 no longer serves deliveries of format 2 either. A node that still runs bb3da490 does not see a new program's approval of `--format` until it is restarted. Four replies have a further field |
+| A6 and part of A14 | [`autosend` called a card sent that had not gone](unsent-card-called-sent.md) | mended | each unsigned card takes a read of the record and a count of its copies at each start, hour and list. A hook misses a handoff that is no longer true. Without `--when`, an excluded file that keeps changing delays its card |
+| A7 and A14 | [A rerun destroyed objects that had been moved back from the old files](note-stands-in-for-a-copy.md) | mended | a rerun lists the old files. An object that was copied back, or whose copy bb3da490 made, gets a second copy |
+| A8 | [A queued download lost its data behind a partial partition](hold-needed-a-read.md) | mended | with a `--keep` under 30 minutes, or an end that is as near, a receive waits for its first read's confirmation and one write before it begins |
+| A8 | [Terms were checked only when they were first set](terms-checked-once.md) | mended | `expire` reads the package's versions, as `cancel` does. `expire --keep` under a day exits 2 for a delivery with a browser's link |
+| A9 | [A measured line was a hundred times too fast, or so slow that repair stopped](measured-line-is-wrong.md) | mended | a test with an outlying peer runs twice, so up to 200 MB. A line on which one peer truly takes most is underrated. A relay whose line is slower than its `--uplink`, or than 20 Mbit/s, is held back only by the queue that it causes, as before lines were measured |
+| A9 | [Fast downloads spent the reserve for handing on](downloads-spend-the-reserve.md) | mended | users are refused up to a second sooner |
+| A10 | [`heal` counted a holder that serves nobody](heal-counts-a-holder-that-serves-nobody.md) | mended | a false report lets a healer give a lot that has one holder one more. A recipient's gift needs relays of this release |
+| A10 | [`heal` gave nearly every lot to a relay that asked](heal-gives-every-lot-to-a-relay-that-asks.md) | mended | a recipient's rerun may send some begun lots anew, if one relay had more of them than the parity |
+| A10 | [`heal` overlooked damage that nobody had read](heal-overlooks-unread-damage.md) | mended | a new call. Each `heal` waits while the holders read all their lots of the delivery, which is three minutes for 11 GB on each (reasoned), and takes one more census |
+| A11 | [A correction silently dropped people, or nearly all files](correction-dropped-people-and-files.md) | mended | a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more |
+| A12 | [A browser kept a cut download as complete, and signed for a mixed folder](browser-kept-cut-and-mixed-files.md) | mended | a folder that has files of the user's inside the package's folder is refused, unless it is an unfinished download of that delivery |
+| A13 | [A restart made keepers forget endangered lots](restart-forgets-endangered-lots.md) | mended | a keeper writes a small file every 15 s while one of its deliveries is in trouble |
+| A13 | [Keepers that lie delayed repair three times as long as before](lying-keepers-delay-repair.md) | mended | among 64 holders, a sixth more audits (reasoned); under 24 holders, none. A standby that is cut off from under a quarter of the holders may give needless orders |
+| B3, and part of A11 | [A link in other capitals outlived its house's revocation](link-in-other-capitals.md) | mended | two houses of one delivery, and two upload links, can no longer differ only in capitals |
+| B4 | [A restored home, and a bucket, sent an excluded file](unknown-patterns-send-everything.md) | mended | a correction from a home that lacks the earlier send's notes needs `--exclude` or `--no-exclude` |
+| B5, and the page's part of B4 | [The page's waiting Send outlived its form](waiting-send-outlived-its-form.md) | mended | a send whose count brings a new warning takes a second click |
+| B6 | [A removed deputy got more than her slice](beside-a-former-deputys-slice.md) | mended | for each list of a former deputy, a node reads the records that still name her as a recipient |
+| B7 | [A caller with no key could fill a gateway's memory](doors-that-wait.md) | mended | if 1,024 doors wait, the address with the most loses its newest, as if a dial had failed |
+| B7 | [A second network with the same id got into a home](second-network-with-one-id.md) | mended | the first file with an id wins. If a copy's link comes first, the real network needs another home |
+| C1 | [Buckets left out some of the folders' rules for updates](buckets-omit-rules-of-updates.md) | mended | a version with only changes lists its earlier copies once more. An update reads a changed or cut object that no note covers |
+| C3 | [Slips were taken literally](slips-taken-literally.md) | mended | a plain rate up to 10000 needs its unit, and `--mail-events` takes only the command's own events |
+| C5 | [`heal` refused a deputy or the right files, and gave advice that could not work](heal-refuses-who-could-heal.md) | mended | a recipient's home keeps the recipe of a `--changes-only` version |
+| C7 | [Relays that repaired were reported as refusing](relays-that-repair-are-reported.md) | mended | a holder that only puts requests off is reported one lookup later |
+| C9 | [A drive's hash list checked no card](drives-hash-list.md) | mended | the drive's history is read once for each card. One that can't be read holds them all |
+| D2 | [A large receive into a bucket could not resume, and an update's copies never ended](bucket-at-the-limits.md) | mended | two copies of 1 GiB go at once, in place of 128. A server that hangs in a copy holds `--timeout` off for ten minutes, once |
+| new | [A list dropped a contact whose name begins with `#`](contact-taken-for-a-comment.md) | mended | none |
+| new | [A plain receive of the earlier version put a cut file back](earlier-version-put-a-cut-file-back.md) | mended | none |
+| new | [A second `--exec` silently dropped the first](second-hook-dropped-the-first.md) | mended | none |
+| new | [An approval of format 3 on a node that still runs bb3da490 says "approved", and status asks for it again for ever](approval-is-unseen-by-the-last-release.md) | mended | none |
+| new | [An offline operator's folder signed by what was out of date](offline-folder-out-of-date.md) | mended | such a folder needs one `network update` before it signs offline. While a draft with a new key waits, it signs no invite offline |
+| new | [An unquoted `--exclude *.xlsx` sent the spreadsheets](unquoted-pattern-sent-its-files.md) | mended | a file can no longer be sent both by itself and inside its folder |
+| new | [Data was deleted under a receive that waited for its bucket](bucket-outage-loses-the-lease.md) | mended | none |
+| new | [New record nodes brought back a removed gateway](new-nodes-brought-a-gateway-back.md) | mended | one more call in each merge of a node that has not caught up |
+| new | [The old files had a file as it was before its owner's edit](seaweedfs-copies-the-former-bytes.md) | mended | an object that baton did not write is read once when it is set aside, and so is its copy |
+| new | [The step that restores format 3 wipes a node's list of gateways, and a removed gateway serves again](mending-the-format-drops-the-gateways.md) | mended | none |
+| new | [`report` overwrote a table to which the user had added a column](report-overwrote-added-columns.md) | mended | none |
+
+## From commit f6dab36 to bb3da490
 
 Most of these fixes replaced a guess by a rule, and [the journal's index](../README.md#rules-in-place-of-guesses) lists their pages. Two have pages here: [an update showed all as received](update-showed-all-as-received.md), and [a finished part showed as stalled](finished-part-showed-as-stalled.md).
 
@@ -10,7 +82,7 @@ Most of these fixes replaced a guess by a rule, and [the journal's index](../REA
 
 The states in this table are those at f6dab36. Each page has its present state.
 
-Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. [Known issues](../../docs/known-issues.md) describes the open ones for users.
+Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. [Known issues](../../README.md#known-issues) describes the open ones for users.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|

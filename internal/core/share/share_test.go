@@ -258,7 +258,7 @@ func TestWholeLotsOfThirtyThreeInvitesShutOutANewcomer(t *testing.T) {
 		case got == 0:
 			t.Logf("expected failure of an open bug: beside %d invites, another gets no lot", from)
 		case from == enough:
-			t.Error("the newcomer got a lot; take the bug out of docs/known-issues.md")
+			t.Error("the newcomer got a lot; take the bug out of the README's known issues")
 		}
 	}
 }
