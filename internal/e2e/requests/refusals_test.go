@@ -2,6 +2,7 @@ package requests
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,7 +43,7 @@ func TestALinkForARegionWithNoRelayDrawsAWarning(t *testing.T) {
 	ct.Quick(t)
 	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
 		for region, want := range map[string]bool{"Europe": true, "europe": false} {
-			made := s.alice.Run(t.Context(), "request", "In "+region, "--max", "1MB", "--regions", region)
+			made := s.alice.Run(t.Context(), "request", fmt.Sprint("Warned: ", want), "--max", "1MB", "--regions", region)
 			ct.Check(t, made.Err())
 			ct.Check(t, ct.Want("whether "+region+" draws a warning", strings.Contains(made.Stderr, "no relay that is up matches"), want))
 		}
