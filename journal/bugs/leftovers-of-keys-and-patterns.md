@@ -14,3 +14,5 @@ What lies in an excluded folder stays unseen: walking it would read caches and d
 
 **A key that changed before the home kept notes** has left one sign, an heir who is no contact. [Asking about those](../changed-keys.md) had been rejected since it would ask at each correction. It now asks only for deliveries from before the notes, and so once.
 A second contact beside the first stays open. Nothing tells a person's new key from another person.
+
+The first form of the question about strangers also stopped at a house that had used its link, which `TestReleasedVersionsGoOn` showed on the data of two releases. Teams of one are now left out of it.

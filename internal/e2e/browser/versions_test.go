@@ -43,7 +43,7 @@ func TestAFolderWithAnotherVersionIsRefusedBeforeAnyWrite(t *testing.T) {
 			}
 			own := newComputer()
 			for range 2 { // the second save finds all in place
-				ctx, visit = s.tab(second.Links[0])
+				ctx, visit := s.tab(second.Links[0])
 				ct.Check(s, visit.SaveInto(ctx, own))
 				own.files["reel/.DS_Store"] = usersWork
 			}

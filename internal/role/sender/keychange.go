@@ -52,10 +52,12 @@ func (s *send) changedKeys(heirs Addressees) ([]home.KeyChange, error) {
 }
 
 // withStrangers adds a change for each heir who is no contact. It is for a delivery that is older than the home's notes
-// of former contacts, where that is all that a changed key has left.
+// of former contacts, where that is all that a changed key has left. A team of one is how a link's owner is
+// inherited, who never was a contact.
 func (s *send) withStrangers(changes []home.KeyChange, heirs Addressees) ([]home.KeyChange, error) {
 	contacts, err := s.Home.Contacts()
-	for _, id := range (Addressees{To: heirs.To, Teams: heirs.Teams}).ids() {
+	teams := slices.DeleteFunc(slices.Clone(heirs.Teams), func(team Team) bool { return len(team.Members) == 1 })
+	for _, id := range (Addressees{To: heirs.To, Teams: teams}).ids() {
 		if contacts.NameOf(id) == "" && id != s.Home.ID() && !slices.ContainsFunc(changes, func(c home.KeyChange) bool { return c.Old == id }) {
 			changes = append(changes, home.KeyChange{Name: "a recipient", Old: id})
 		}
