@@ -17,3 +17,5 @@ A model found these while it played a studio's week.
 | a deputy's `overdue` | an id that no other command shows | the printed line has the name. A hook's `text` keeps the id, since it promises no other user's words |
 
 One test had used a foreign event to get a mail hook that never mails. It now names `hook_failed`.
+
+`TestAURLIsNoPath` had demanded that `s3:/bucket` passes as a path, and now has `./s3:` in its place.

@@ -15,7 +15,7 @@ func TestAURLIsNoPath(t *testing.T) {
 			t.Errorf("%s: %v", url, err)
 		}
 	}
-	for _, path := range []string{"", "s3:", "s3:/bucket", "./s3://bucket", "//nas/in", "take 1: final", `C:\in`} {
+	for _, path := range []string{"", "./s3:", "./s3://bucket", "//nas/in", "take 1: final", `C:\in`} {
 		if got, err := disk.ResolveParents(path); got != path || err != nil {
 			t.Errorf("%s became %s, %v", path, got, err)
 		}
