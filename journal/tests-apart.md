@@ -20,7 +20,7 @@ With `BATON_TEST_APART=1`, `scripts/isolated` gives each package and script an e
 | One long package at a time, as `scripts/test-long` chose for eight cores | The same. It now runs three |
 | A loop file on the real disk | Its syncs would still meet in one journal |
 
-Builds, the race run and the tests that only compute run at the lowest priority, and tell their session so.
+Builds and the long tests that only compute run at the lowest priority, and tell their session so. The race run had that priority at first, and was then the last to end by far: its three programs have one thread each, and got a quarter of a core.
 
 ## What went wrong
 

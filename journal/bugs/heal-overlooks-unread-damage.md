@@ -14,3 +14,5 @@ A model found it: with one row damaged in every copy of 30 lots, `heal` exited 0
 **Not taken.** The healer could download everything, but that is three times the package on its own line.
 
 **Left.** Damage that is newer than a holder's last such reading is unseen during that pause. Relays of bb3da490 don't know the call. A rerun of `send` still samples, since it is meant to be quick.
+
+A tester of the fix cut the healer's line for 3 s during the reading. One failed poll ended the wait, and `heal` exited 0. A holder now gets two minutes of silence, and a warning counts those that were passed over. The script `heal-passes-over-holders-after-a-blip` shows it. After a longer outage `heal` can still exit 0, with that warning.
