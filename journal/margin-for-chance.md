@@ -98,3 +98,7 @@ Churn counts as seen once a fifth of the weight has surely left within a day. Wi
 Packages of 32 MB to 1 GB keep 64+6 there. Relays build little of a short send's parity, and at loads like these that shape lost in none of the prototype's runs from 16 relays on. Its margin is thinner: one run among 40 lacked 6 of 6.
 
 A delivery that is restricted to a studio's servers loses the floor if the rest of the network churns. To tell those servers apart would need each relay's own history, which I left out.
+
+## A test that the margin outgrew
+
+`TestARollingUpdateLeavesAdmissionOpen` sent 20 MB to twelve relays of 1 kB/s after a rolling update, which needs 83 MB. They now keep 62 MB even while nothing restarts, so the send was refused. It now sends 10 MB, which with the first delivery is nine tenths of that limit. If the update were taken for churn, the limit would be about 37 MB (reasoned).

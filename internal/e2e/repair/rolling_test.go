@@ -42,7 +42,7 @@ func TestARollingUpdateLeavesAdmissionOpen(t *testing.T) {
 				t.Errorf("%s takes relays to stay for %v", node.Name, life)
 			}
 		}
-		path, _ := ct.Package(t, 0, 20e6, 1)
+		path, _ := ct.Package(t, 0, 10e6, 1) // with the first, nine tenths of the 62 MB that these relays keep while they are steady
 		ct.Must(c.User("alice").Send(t.Context(), path, "bob", "--timeout", "2m"))(t)
 	})
 }
