@@ -30,3 +30,7 @@ Builds and the long tests that only compute run at the lowest priority, and tell
 ## Not done
 
 The review also asks for a record node that always lags in that role's tests, for fault runs that go on until each fault has happened, and for a linter's rule against `sync.Once` around network calls. A slow disk has found two real bugs, and CI no longer has one: run `scripts/test-long` without the variable now and then.
+
+## The first full run on eight cores
+
+The quick tests took 795 s, the scripts 890 s and the race run 1,970 s, with all cores busy throughout. `TestPromisesHoldThroughGateways` failed: for about 25 s every query ran out of its 11 s. Two other packages had just started their networks, and the memory in use rose by 9 GB in 40 s. Under a lighter load it passed. That points to the machine and not to baton, but it is inferred: the run's history lay on its own disk, and went with it. A fault run needs five cores, so `scripts/test-long` now runs that package after the other networks have ended.
