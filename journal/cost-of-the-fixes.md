@@ -41,3 +41,13 @@ The same method, at commit f321db67. By then every download took a lease.
 | | update | 127, 132, 155 | 159, 130, 157 |
 
 The tiny correction now takes 50 to 80 ms more. The update of many files was slower in each turn, by 3 to 18%. The large receive's earlier gap did not show again.
+
+## The fixes after bb3da490
+
+`batonlab bench --size 2GB --files 1000 --recipients 2` ran on a quiet machine of 32 cores, three times for each build and in turns. It has eight equal relays, so it shows neither a slow region nor the stricter admission.
+
+| | bb3da490 | With the fixes |
+|---|---|---|
+| Handoff, s | 2.55, 2.53, 2.85 | 2.38, 2.72, 2.76 |
+| Fetch, s | 2.27, 2.01, 2.11 | 2.18, 2.15, 2.11 |
+| Bytes sent, over the package | 1.099 to 1.101 | 1.099 to 1.102 |

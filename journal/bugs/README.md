@@ -47,7 +47,7 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | A10 | [`heal` counted a holder that serves nobody](heal-counts-a-holder-that-serves-nobody.md) | mended | a false report lets a healer give a lot that has one holder one more. A recipient's gift needs relays of this release |
 | A10 | [`heal` gave nearly every lot to a relay that asked](heal-gives-every-lot-to-a-relay-that-asks.md) | mended | a recipient's rerun may send some begun lots anew, if one relay had more of them than the parity |
 | A10 | [`heal` overlooked damage that nobody had read](heal-overlooks-unread-damage.md) | mended | a new call. Each `heal` waits while the holders read all their lots of the delivery, which is three minutes for 11 GB on each (reasoned), and takes one more census |
-| A11 | [A correction silently dropped people, or nearly all files](correction-dropped-people-and-files.md) | mended | a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more |
+| A11 | [A correction silently dropped people, or nearly all files](correction-dropped-people-and-files.md) | mended, but skipped names count as missing | a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more |
 | A12 | [A browser kept a cut download as complete, and signed for a mixed folder](browser-kept-cut-and-mixed-files.md) | mended | a folder that has files of the user's inside the package's folder is refused, unless it is an unfinished download of that delivery |
 | A13 | [A restart made keepers forget endangered lots](restart-forgets-endangered-lots.md) | mended | a keeper writes a small file every 15 s while one of its deliveries is in trouble |
 | A13 | [Keepers that lie delayed repair three times as long as before](lying-keepers-delay-repair.md) | mended | among 64 holders, a sixth more audits (reasoned); under 24 holders, none. A standby that is cut off from under a quarter of the holders may give needless orders |

@@ -2,7 +2,7 @@
 - Rows: A11 of the list at bb3da490
 - Scripts: none; `correction-for-one-more-house-drops-the-rest` and `correction-cuts-the-master-unseen` showed it
 - Tests: TestWhomACorrectionLeavesOutIsNamedAndStillAwaited, TestACorrectionThatLacksMostFilesAsksFirst, TestCompareFindsTheFilesThatOnlyOneVersionHas
-- State: mended
+- State: mended, but skipped names count as missing
 - Cost: a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more
 
 A model found both. `send --replaces ID --to-link "New house"` went to that house alone, and the others left `sent --unsigned`. A folder with only the mended frame cut the 49 others, and no line said so.
@@ -16,3 +16,5 @@ A model found both. `send --replaces ID --to-link "New house"` went to that hous
 `autosend` makes its own comparison and asks for a consent, so it skips this one.
 
 **What a tester of the fix found.** `--again` also overrides revocations, so following the new hint gave the version to someone who was revoked. A flag of its own would be a feature, so an `--again` that the files need now answers only that (TestConsentToMissingFilesLetsNoRevokedPersonIn). A master of 0 bytes passed, since its path was still there; emptied files now count. A file that is merely shorter does not: a new encoding may well be half the size.
+
+**Open.** A second reader saw that names which an earlier release sent, and which are skipped now, count as removed, though an update leaves them in place. That is why `update-deletes-what-a-send-now-skips` has `--again`. `listing.Compare` should pass over them, and the script then drop the flag.

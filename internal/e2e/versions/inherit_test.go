@@ -112,7 +112,10 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 			v1 := console.Last[baton.Handoff](c, "alice send --to bob", first).Delivery.String()
 			if again != "" {
 				ct.Fails(c, c.Try("alice send --replaces", v1, second), 2, "office", "--no-exclude")
-				second += " --again --exclude " + again // a folder inside lacks most of the files
+				second += " --exclude " + again
+			}
+			if strings.HasPrefix(first, "./job ") { // a folder inside it lacks most of the files
+				second += " --again"
 			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send --replaces", v1, second).Delivery.String())
 			c.Says(files, "film")
