@@ -102,3 +102,5 @@ A delivery that is restricted to a studio's servers loses the floor if the rest 
 ## A test that the margin outgrew
 
 `TestARollingUpdateLeavesAdmissionOpen` sent 20 MB to twelve relays of 1 kB/s after a rolling update, which needs 83 MB. They now keep 62 MB even while nothing restarts, so the send was refused. It now sends 10 MB, which with the first delivery is nine tenths of that limit. If the update were taken for churn, the limit would be about 37 MB (reasoned).
+
+`TestSendResumesOnTheRelaysThatItChose` counted all bytes beyond 70/64 of the package as sent twice. Among its 48 relays, 1 GiB now has the shape 80+16, and the two runs sent 1.202 times the package, of which 2 MB twice. It now takes the shape from the geometry, with the same 64 MiB to spare. So the wider shape costs such a sender a tenth more bytes wherever the relays don't build the parity.

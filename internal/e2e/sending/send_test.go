@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/geometry"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/sample"
@@ -105,7 +106,9 @@ func resumeWithLittleSentTwice(t *testing.T, relays int) {
 	if len(begun) != 1 || begun[0].Delivery != sent.Delivery || begun[0].State != "uploading" {
 		t.Errorf("the send began as %v, and ended as %s", begun, sent.Delivery)
 	}
-	if twice := first + sent.SentBytes - size*70/64; twice > 64<<20 {
+	shape := ct.Must(geometry.PlanAmong(relays, 1000, size))(t)
+	t.Logf("the runs sent %d and %d bytes, in rows of %d with %d of data", first, sent.SentBytes, shape.Width(), shape.Data)
+	if twice := first + sent.SentBytes - size*int64(shape.Width())/int64(shape.Data); twice > 64<<20 {
 		t.Errorf("%d bytes travelled twice", twice)
 	}
 	ct.Receive(t, c.User("bob"), sent.Delivery, want)
