@@ -33,4 +33,4 @@ The review also asks for a record node that always lags in that role's tests, fo
 
 ## The first full run on eight cores
 
-The quick tests took 795 s, the scripts 890 s and the race run 1,970 s, with all cores busy throughout. `TestPromisesHoldThroughGateways` failed: for about 25 s every query ran out of its 11 s. Two other packages had just started their networks, and the memory in use rose by 9 GB in 40 s. Under a lighter load it passed. That points to the machine and not to baton, but it is inferred: the run's history lay on its own disk, and went with it. A fault run needs five cores, so `scripts/test-long` now runs that package after the other networks have ended.
+It took 62 minutes, with a warm build cache and some other work beside it. The quick tests took 795 s, the scripts 890 s and the race run 1,970 s, with all cores busy throughout. `TestPromisesHoldThroughGateways` failed: for about 25 s every query ran out of its 11 s. Two other packages had just started their networks, and the memory in use rose by 9 GB in 40 s. Under a lighter load it passed. That points to the machine and not to baton, but it is inferred: the run's history lay on its own disk, and went with it. A fault run needs five cores, so `scripts/test-long` now runs that package after the other networks have ended.
