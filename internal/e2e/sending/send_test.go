@@ -114,6 +114,27 @@ func resumeWithLittleSentTwice(t *testing.T, relays int) {
 	ct.Receive(t, c.User("bob"), sent.Delivery, want)
 }
 
+func TestRelaysThatAllRestartKeepWhatWasSent(t *testing.T) {
+	t.Parallel()
+	const size = 60_000_000
+	c := ct.Start(t, cluster.Options{})
+	path, want := ct.Package(t, 0, size, 4)
+	p := sendUntil(t, c.User("alice"), size*3/4, sendArgs(path, slowly))
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Kill())
+	}
+	for _, relay := range c.Relays() {
+		ct.Check(t, relay.Start())
+	}
+	sent := ct.Must(cluster.Last[cluster.Transfer](p.Wait()))(t)
+	t.Logf("it sent %.3f times its package", float64(sent.SentBytes)/size)
+	if sent.SentBytes > size*3/2 { // with all that it had sent before, it is 1.8 times
+		t.Errorf("the sender uploaded %d bytes for %d", sent.SentBytes, size)
+	}
+	wantCopies(t, c.User("alice"), sent.Delivery)
+	ct.Receive(t, c.User("bob"), sent.Delivery, want)
+}
+
 func TestSendSurvivesKillsAtAnyMoment(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{})

@@ -44,6 +44,7 @@ func (m *Machine) tell(name frame.Lot, why *wire.Refusal, senderToo bool) {
 		return
 	}
 	have, s := m.have(name, why), m.deliveries[name.Delivery]
+	senderToo = senderToo && !m.lot(name).isRecalling()
 	for i, c := range followers {
 		isSender := s != nil && s.isSender(c)
 		if (senderToo || !isSender) && !slices.ContainsFunc(followers[i+1:], func(newer *conn) bool { return newer.peer == c.peer }) {

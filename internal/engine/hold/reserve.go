@@ -43,8 +43,9 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
 			continue
 		}
-		m.follow(c, share.Sender(a.Sender), name)
-		m.send(c, m.have(name, nil))
+		if m.follow(c, share.Sender(a.Sender), name); !m.lot(name).isRecalling() {
+			m.send(c, m.have(name, nil))
+		}
 	}
 	if s := m.deliveries[a.ID]; s != nil {
 		s.admitted, s.placed = a, placed
@@ -121,7 +122,10 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed del
 		if refusal := m.makeRoom(a, order.Lot); refusal != nil {
 			return refusal
 		}
-		l = m.beginFill(a, order.Lot).lot
+		leftover := m.Leftovers[name]
+		if l = m.beginFill(a, order.Lot).lot; leftover {
+			m.recall(l.fill)
+		}
 		m.tell(name, nil, false)
 	}
 	l.fill.placed = true

@@ -28,18 +28,22 @@ func (s *Store) adoptAll(files []string) {
 	for _, name := range names {
 		stem := name
 		stem.kind = ""
-		s.adopt(name, !taken[stem] && (name.kind != partialFile || s.wasCommitted(name)))
+		s.adopt(name, taken[stem], name.kind == partialFile && !taken[stem] && !s.wasCommitted(name))
 		taken[stem] = true
 	}
 }
 
-func (s *Store) adopt(name fileName, whole bool) {
+func (s *Store) adopt(name fileName, twin, leftover bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.serial = name.serial
 	s.usage.Bytes += name.bytes
-	if !whole {
+	switch {
+	case twin:
 		s.litter = append(s.litter, name)
+		return
+	case leftover:
+		s.leftovers = append(s.leftovers, name)
 		return
 	}
 	lot := &Lot{parent: s.ensureDelivery(name.delivery), name: name, kind: name.kind}

@@ -140,6 +140,7 @@ func (s *Store) Probe() {
 	s.mu.Lock()
 	var litter []fileName
 	if s.health.probing = time.Now(); alone {
+		s.lapseLeftovers()
 		litter, s.litter = s.litter, nil
 	}
 	s.mu.Unlock()

@@ -161,7 +161,7 @@ func (l *Lot) become(next state) {
 		if !l.fill.created {
 			s.health.claimed -= l.name.bytes
 		}
-		l.fill = nil
+		s.litter, l.fill = append(s.litter, l.fill.leftovers...), nil
 	}
 	if was == held || next == held {
 		if l.root != (digest.Hash{}) {

@@ -72,6 +72,7 @@ type Store struct {
 	readers    map[reader]File
 	reading    []*Lot     // the lots that have a file in readers, oldest first
 	litter     []fileName // files that still count as used, until their removal succeeds
+	leftovers  []fileName // partial files of an earlier start, which count as used too
 	traces     []string   // see [traceSuffix]
 	usage      Usage
 	rows       int // of all lots that are filling
@@ -92,7 +93,7 @@ type Usage struct {
 	Lost                     int   // signed lots found deleted or damaged since the start
 }
 
-// Open lists a store's files and opens only the partial ones, which are dropped
+// Open lists a store's files and opens only the partial ones, which are kept for [Lot.Recall]
 // unless they are whole. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
@@ -134,7 +135,7 @@ func (s *Store) Close() {
 	for _, id := range s.Deliveries() {
 		if stored := s.LotsOf(id); stored != nil {
 			for _, lot := range stored.Filling() {
-				_ = lot.closeWriter() // the next start drops the file
+				_ = lot.closeWriter() // the next start checks each row
 			}
 		}
 	}
@@ -205,6 +206,7 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.health.claimed += size
 	s.rows += rows
 	lot := &Lot{parent: stored, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: &fill{rows: rows}}
+	lot.fill.leftovers = s.takeLeftovers(func(name fileName) bool { return name.delivery == a.ID && name.lot == index })
 	lot.register(filling)
 	return lot, nil
 }
@@ -235,6 +237,7 @@ func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 func (s *Store) Delete(id delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.litter = append(s.litter, s.takeLeftovers(func(name fileName) bool { return name.delivery == id })...)
 	for lot := range s.missing[id] {
 		s.ledger.strike(lotName{id, lot})
 		s.unmiss(lotName{id, lot})
