@@ -147,6 +147,7 @@ These are gone, but their lessons shaped the present one.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 150 machines, beside its limit, and its hard cases.
 - [where-the-time-goes-2](where-the-time-goes-2.md): the same table with a wider pool and the new shapes, on busier machines.
 - [where-the-time-goes-3](where-the-time-goes-3.md): the table again, in turns with the release on the same machines.
+- [where-the-time-goes-4](where-the-time-goes-4.md): the table after the fixes to placement and admission, and after the work on the sender.
 - [peak](peak.md): the first measurements of stretch under load.
 
 ## Placement, admission and repair
