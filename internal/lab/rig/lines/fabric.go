@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
-	"slices"
 	"time"
 
 	"baton/internal/lab/rig/hosted"
@@ -20,6 +19,8 @@ const (
 	devicePackets = 10_000
 	// FastMbit is about the most that one core passes on a packet at a time.
 	FastMbit = 1000
+	// cardMbit is the same for bundles. A faster host gets a [card].
+	cardMbit = 3000
 )
 
 // A packet passes its sender's uplink, the path's delay and loss, and its receiver's downlink.
@@ -55,7 +56,13 @@ func (n *Net) tunnel(ctx context.Context) (stop func() error, err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	for _, p := range n.ports {
-		n.workers.Go(func() { n.collect(p) })
+		if p.card == nil {
+			n.workers.Go(func() { n.collect(p) })
+		} else {
+			for queue := range p.card {
+				n.workers.Go(func() { p.card.serve(ctx, queue, func(bundle []byte) { n.forward(p, bundle) }) })
+			}
+		}
 		n.workers.Go(func() { n.deliver(ctx, p) })
 	}
 	return func() error {
@@ -66,7 +73,9 @@ func (n *Net) tunnel(ctx context.Context) (stop func() error, err error) {
 			}
 		}
 		for _, p := range n.ports {
-			p.device.Close()
+			if p.device != nil {
+				p.device.Close()
+			}
 		}
 		n.workers.Wait()
 		return nil
@@ -75,11 +84,15 @@ func (n *Net) tunnel(ctx context.Context) (stop func() error, err error) {
 
 // connect gives p's host its device. The route's congestion control overrides a socket's choice.
 func (n *Net) connect(ctx context.Context, p *Port) (err error) {
-	open := OpenTunnel
-	if n.Bundling {
-		open = openBundling
+	switch {
+	case n.Bundling && p.Mbit > cardMbit:
+		p.card, err = openCard(p.Name)
+	case n.Bundling:
+		p.device, err = openBundling(p.Name)
+	default:
+		p.device, err = OpenTunnel(p.Name)
 	}
-	if p.device, err = open(p.Name); err != nil {
+	if err != nil {
 		return fmt.Errorf("make a TUN device: %w", err)
 	}
 	err = hosted.Script(ctx, fmt.Sprintf(`ip link set %[1]s netns %[1]s
@@ -93,37 +106,45 @@ func (n *Net) connect(ctx context.Context, p *Port) (err error) {
 
 // collect takes what a host sends, until its device is closed.
 func (n *Net) collect(from *Port) {
-	buffer, prefix := make([]byte, from.mtu), 0
+	buffer := make([]byte, from.mtu)
 	if n.Bundling {
-		buffer, prefix = make([]byte, bundleBytes), prefixBytes
+		buffer = make([]byte, bundleBytes)
 	}
 	for {
 		size, err := from.device.Read(buffer)
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
-		if size < prefix+ipHeaderBytes || buffer[prefix]>>4 != 4 {
-			continue
-		}
-		wire := size
-		if n.Bundling {
-			wire = wireBytes(buffer[:size])
-		}
-		left, ok := from.pass(&from.up, n.now(), wire)
-		to := n.addressee(buffer[prefix:])
-		if !ok || to == nil {
-			continue
-		}
-		from.sent.Add(int64(wire))
-		delay, loss := n.path(from.Place, to.Place)
-		if rand.Float64() < loss {
-			continue
-		}
-		if next := (&packet{data: slices.Clone(buffer[:size]), extra: wire - size, due: left + delay, home: from.OutboundOnly}); to.Remote {
-			n.trunks[to.Machine].carry(next, n.now)
-		} else {
-			to.expect(next)
-		}
+		n.forward(from, buffer[:size])
+	}
+}
+
+// forward takes a copy of a packet through its sender's uplink and its path.
+func (n *Net) forward(from *Port, data []byte) {
+	prefix, wire := 0, len(data)
+	if n.Bundling {
+		prefix = prefixBytes
+	}
+	if len(data) < prefix+ipHeaderBytes || data[prefix]>>4 != 4 {
+		return
+	}
+	if n.Bundling {
+		wire = wireBytes(data)
+	}
+	left, ok := from.pass(&from.up, n.now(), wire)
+	to := n.addressee(data[prefix:])
+	if !ok || to == nil {
+		return
+	}
+	from.sent.Add(int64(wire))
+	delay, loss := n.path(from.Place, to.Place)
+	if rand.Float64() < loss {
+		return
+	}
+	if next := (&packet{data: keep(data), extra: wire - len(data), due: left + delay, home: from.OutboundOnly}); to.Remote {
+		n.trunks[to.Machine].carry(next, n.now)
+	} else {
+		to.expect(next)
 	}
 }
 
@@ -141,9 +162,12 @@ func (p *Port) expect(next *packet) {
 // deliver gives a host its packets when they are due.
 func (n *Net) deliver(ctx context.Context, to *Port) {
 	timer := time.NewTimer(time.Hour)
-	write := func(data []byte) { _, _ = to.device.Write(data) } // a packet may be lost
-	if n.Bundling && to.Mbit > FastMbit {
-		write = n.inQueues(ctx, to.device)
+	write := func(data []byte) {
+		_, _ = to.device.Write(data) // a packet may be lost
+		reuse(data)
+	}
+	if to.card != nil {
+		write = to.card.give
 	}
 	for {
 		data, wait := to.next(n.now())

@@ -29,13 +29,15 @@ func (l *line) takes(bytes int) time.Duration {
 
 // pass returns when a packet that comes at a time has left, or false if it is dropped.
 func (l *line) pass(at time.Duration, bytes int) (time.Duration, bool) {
-	wait := l.backlog(at)
-	if wait > l.queue {
-		return 0, false
+	for {
+		free := l.free.Load()
+		if time.Duration(free)-at > l.queue {
+			return 0, false
+		}
+		if left := max(time.Duration(free), at) + l.takes(bytes); l.free.CompareAndSwap(free, int64(left)) {
+			return left, true
+		}
 	}
-	at += wait + l.takes(bytes)
-	l.free.Store(int64(at))
-	return at, true
 }
 
 // backlog returns how long a packet that comes at a time would wait.

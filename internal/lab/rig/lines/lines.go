@@ -49,7 +49,8 @@ type Port struct {
 	up, down line
 
 	// The rest is for packets that pass through this process.
-	device         *os.File
+	device         *os.File // or else
+	card           *card
 	sent, received atomic.Int64
 	fromHomes      atomic.Int64
 	slowed, cutOff atomic.Bool

@@ -3,6 +3,7 @@
 package lines
 
 import (
+	"context"
 	"errors"
 	"os"
 )
@@ -13,5 +14,9 @@ func OpenTunnel(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 // openBundling fails too.
 func openBundling(name string) (*os.File, error) { return OpenTunnel(name) }
 
-// inject does nothing.
-func inject(*os.File, []byte) {}
+// A card can't be opened.
+type card [0]struct{}
+
+func openCard(string) (*card, error)                   { return nil, errors.ErrUnsupported }
+func (*card) give([]byte)                              {}
+func (*card) serve(context.Context, int, func([]byte)) {}
