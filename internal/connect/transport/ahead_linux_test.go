@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // aheadPair returns a connection that reads ahead, and its other end.
@@ -158,5 +160,27 @@ func TestTheKernelKnowsARoundTripOnlyOfASocket(t *testing.T) {
 	pipe, _ := net.Pipe()
 	if ofSocket, ofPipe := kernelTrip(conn), kernelTrip(pipe); ofSocket <= 0 || ofPipe != 0 {
 		t.Errorf("a socket has %v, and a pipe %v", ofSocket, ofPipe)
+	}
+}
+
+// The bytes that the kernel gathers for a frame must leave TCP's window open. Under a speed limit it stays small.
+func TestGatheringAFrameLeavesRoomInTheKernel(t *testing.T) {
+	for _, limit := range []int64{0, 125_000} {
+		reader, _ := pairOn(t, NewLine(0, limit))
+		expect(reader, 1<<20)
+		for reader.mark == 0 { // a deadline that passes before the read begins leaves the socket alone
+			_ = reader.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+			if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatal(err)
+			}
+		}
+		var room, mark int
+		_ = reader.raw.Control(func(fd uintptr) {
+			room, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
+			mark, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
+		})
+		if mark != mostMark || room >= 8*mark != (limit == 0) {
+			t.Errorf("with a limit of %v, the kernel gathers %d bytes in a buffer of %d", limit, mark, room)
+		}
 	}
 }
