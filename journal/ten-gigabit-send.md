@@ -1,0 +1,1 @@
+# A send at 10 Gbit/s
