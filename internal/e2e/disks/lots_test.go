@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"os"
 	"slices"
 	"testing"
 
@@ -37,14 +36,14 @@ func TestTheLastCopyOfALotOutlivesDamageToItsFile(t *testing.T) {
 			for _, relay := range relays {
 				files := slices.Sorted(maps.Values(relay.SignedLots()))
 				for _, file := range files[:min(len(files), scene.lots)] {
-					sound[file] = ct.Must(os.ReadFile(file))(t)
+					sound[file] = ct.Must(cluster.ReadLot(file))(t)
 					edit(t, file, scene.damage)
 				}
 				ct.Check(t, relay.Restart(t.Context()))
 			}
 			ct.Eventually(t, stepTimeout, func() error {
 				for file, before := range sound {
-					if now, err := os.ReadFile(file); !bytes.Equal(now, before) {
+					if now, err := cluster.ReadLot(file); !bytes.Equal(now, before) {
 						return cmp.Or(err, ct.Want("whether "+file+" is healed", false, true))
 					}
 				}

@@ -53,7 +53,7 @@ func orphanOf(t *testing.T, c *cluster.Cluster) *orphan {
 	o := &orphan{Cluster: c, t: t, sound: map[int][sha256.Size]byte{}}
 	for _, relay := range o.Relays() {
 		for lot, file := range relay.SignedLots() {
-			o.sound[lot] = sha256.Sum256(ct.Must(os.ReadFile(file))(t))
+			o.sound[lot] = sha256.Sum256(ct.Must(cluster.ReadLot(file))(t))
 		}
 	}
 	if len(o.sound) == 0 {
@@ -69,7 +69,7 @@ func (o *orphan) short(read bool) error {
 	for _, relay := range cluster.Live(o.Relays()) {
 		for lot, file := range relay.SignedLots() {
 			if read {
-				if data, err := os.ReadFile(file); err != nil || sha256.Sum256(data) != o.sound[lot] {
+				if data, err := cluster.ReadLot(file); err != nil || sha256.Sum256(data) != o.sound[lot] {
 					continue
 				}
 			}
