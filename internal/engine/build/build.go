@@ -211,7 +211,7 @@ func (b *Builder) Begin(of *statement.Admitted, order frame.Build) *wire.Refusal
 	for column := range columns {
 		columns[column] = column
 	}
-	if b.sums.Fits(t.account(), t.sumBytes()) {
+	if b.sums.Fits(t.account(), t.sumBytes()) && b.used()+t.sumBytes() <= tuning.BuildBytes {
 		t.row = rebuild.New(of.ID, g, name.Stripe, name.Index, columns[g.Data:], columns[:g.Data], b.Budget, b.out)
 	}
 	if t.row == nil {
