@@ -95,6 +95,7 @@ type Builder struct {
 
 	tasks        []*task // oldest first; includes ended tasks that still have a job running
 	sums, inputs *share.Pool
+	borrowed     int64 // the bytes of inputs beyond their pool; see [Builder.mayBorrow]
 	offered      map[frame.Lot][]identity.ID
 	results      []Result
 	stale        bool // an input may be able to start
@@ -108,6 +109,7 @@ type task struct {
 	signatures []identity.Signature
 	inputs     []input   // by column
 	taken      int       // inputs that are being pulled or wait to be added
+	borrowed   int       // of those
 	fedAt      time.Time // when it last made progress
 
 	row      *rebuild.Row // until all inputs are in
@@ -211,7 +213,8 @@ func (b *Builder) Begin(of *statement.Admitted, order frame.Build) *wire.Refusal
 	for column := range columns {
 		columns[column] = column
 	}
-	if b.sums.Fits(t.account(), t.sumBytes()) && b.used()+t.sumBytes() <= tuning.BuildBytes {
+	if b.sums.Fits(t.account(), t.sumBytes()) {
+		b.reclaim(t.sumBytes())
 		t.row = rebuild.New(of.ID, g, name.Stripe, name.Index, columns[g.Data:], columns[:g.Data], b.Budget, b.out)
 	}
 	if t.row == nil {
@@ -255,7 +258,7 @@ func (b *Builder) bury(t *task) {
 	if t.checking != nil || t.row != nil && t.row.Busy() {
 		return
 	}
-	b.take(t, -t.taken)
+	b.refund(t, t.taken)
 	b.sums.Add(t.account(), -t.sumBytes())
 	b.tasks = slices.DeleteFunc(b.tasks, func(other *task) bool { return other == t })
 }
@@ -268,7 +271,7 @@ func (b *Builder) folded(e rebuild.Folded) bool {
 	t := b.tasks[i]
 	before := t.row.Buffers()
 	sums := t.row.Folded(e, b.out)
-	b.take(t, t.row.Buffers()-before)
+	b.refund(t, before-t.row.Buffers())
 	if t.ended {
 		b.bury(t)
 		return true

@@ -107,3 +107,18 @@ func TestASenderGetsOnlyItsShareOfABuilder(t *testing.T) {
 		t.Errorf("the builder has taken %d bytes", builder.PeakMemory)
 	}
 }
+
+// A second row comes while the first has borrowed the memory that its sums need.
+func TestInputsUseTheMemoryThatSumsLeaveAndGiveItBack(t *testing.T) {
+	r := newRig(t)
+	p := r.parcel(64, 12, 2, 1<<20)
+	data, builder := r.relay(mbit(1000), p.lots(0, 64)...), r.relay(mbit(1000))
+	conn := p.reserve(builder, 64)
+	p.sender.say(conn, p.build(0, signedParity, data))
+	r.until("the inputs exceed their own memory", 10*time.Second, func() bool { return builder.Memory > tuning.SumBytes-(4<<20) })
+	p.sender.say(conn, p.build(1, signedParity, data))
+	r.until("both rows are built", 20*time.Second, func() bool { return p.has(64, 0) && p.has(64, 1) })
+	if p.wantDeclines(t); builder.PeakMemory > tuning.BuildBytes {
+		t.Errorf("the builder has taken %d bytes", builder.PeakMemory)
+	}
+}
