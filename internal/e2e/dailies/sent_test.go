@@ -185,6 +185,20 @@ func TestACardWaitsForAClipUnderAnExcludedName(t *testing.T) {
 	})
 }
 
+func TestACardWaitsForAClipInAnExcludedFolder(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/a": "one"})
+		running := s.alice.Start(s.t.Context(), s.command("--exclude", "staging")...)
+		for n := range 10 {
+			s.write(treetest.Files{"A001/staging/clips/b": strings.Repeat("x", n)})
+			time.Sleep(2 * time.Minute)
+		}
+		s.rename("A001/staging/clips/b", "A001/b")
+		time.Sleep(10 * time.Minute)
+		s.wantDelivery(s.bob, s.expect(running.Kill(), -1, "handed_off A001")[0], treetest.Files{"a": "one", "b": "xxxxxxxxx"})
+	})
+}
+
 func TestTheNextCardNeedsAMarkerOfItsOwn(t *testing.T) {
 	play(t, func(s scene) {
 		flags := []string{"--when", "reports/*.pdf", "--exclude", "reports"}

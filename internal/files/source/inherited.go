@@ -2,7 +2,7 @@ package source
 
 // No fact tells a new file from an excluded one that was saved, renamed or copied. So inherited patterns vouch only
 // for the paths that the earlier version had, and the user is asked about all others. They don't vouch for such a
-// path either if it now leads to the very file or folder that was left out, or has got the bytes of such a file.
+// path either if it now leads to the very file or folder that was left out, or may have got the bytes of such a file.
 
 import (
 	"context"
@@ -72,7 +72,7 @@ func (s *Source) CheckNewPaths(ctx context.Context, replaced Replaced, exclude [
 		case wasOut[i].Known():
 			why = "is what an earlier version left out under another name"
 		case copied[i] != "":
-			why = "is now a copy of " + printable.Text(copied[i]) + ", which is left out"
+			why = copied[i]
 		case hasChildren || had[s.listing.Inner(i)] != nil:
 			continue
 		case replaced.Files == nil:

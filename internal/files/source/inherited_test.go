@@ -92,3 +92,37 @@ func TestEveryNewPathIsNamed(t *testing.T) {
 		t.Errorf("%v; %s", err, fault.Hint(err))
 	}
 }
+
+func TestAChangedFileWithTheSizeOfOneInAnExcludedFolderIsNamed(t *testing.T) {
+	for text, want := range map[string][]string{"the fees": {"film/notes"}, "other words": nil} {
+		dir := film(t, treetest.Files{"notes": "n", "same": "unedited", "office/2026/fees": "the fees"})
+		first, _ := scan(t, dir, "office")
+		treetest.Write(t, dir, treetest.Files{"notes": text})
+		s, err := source.Scan(t.Context(), dir, source.Options{Exclude: []string{"office"}, Inherited: true, Replaced: source.Replaced{Files: first.Listing()}})
+		if err == nil {
+			must(t, s.Close())
+		}
+		wantAsked(t, err, want)
+	}
+}
+
+func TestAChangedObjectWithTheSizeOfAnExcludedOneIsNamed(t *testing.T) {
+	for size, want := range map[int64][]string{1: nil, 5: {"film/notes"}, 6: {"film/notes"}, 7: nil} {
+		all := func(notes source.Named) []source.Named {
+			return []source.Named{notes, {Inner: "same", Size: 5}, {Inner: "office/2026/fees", Size: 5}, {Inner: "pay.csv", Size: 6}, {Inner: ".DS_Store", Size: 7}}
+		}
+		opts := source.Options{Exclude: []string{"office", "*.csv"}}
+		first, err := source.Choose(t.Context(), "s3://b/film", "film", all(source.Named{Inner: "notes", Size: 1}), opts)
+		must(t, err)
+		opts.Inherited, opts.Replaced.Files = true, first
+		_, err = source.Choose(t.Context(), "s3://b/film", "film", all(source.Named{Inner: "notes", Size: size, ModTime: 1}), opts)
+		wantAsked(t, err, want)
+	}
+}
+
+func wantAsked(t *testing.T, err error, paths []string) {
+	t.Helper()
+	if refusal, is := errors.AsType[*source.NewPathsError](err); is && !slices.Equal(refusal.Paths, paths) || !is && (err != nil || paths != nil) {
+		t.Errorf("got %v, want a question about %q", err, paths)
+	}
+}

@@ -32,7 +32,7 @@ func Choose(ctx context.Context, address, name string, all []Named, opts Options
 		return nil, fault.Usage.Wrap(err)
 	}
 	l := &listing.Listing{Name: name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{Named{Folder: true}.entry()}}
-	c := choice{Source: &Source{listing: l, walker: walker{top: address, name: name, advance: func() {}}}, met: sightings{matched: map[string]bool{}}, places: map[string]int{}}
+	c := choice{Source: &Source{listing: l, walker: walker{top: address, name: name, advance: func() {}}}, met: sightings{matched: map[string]bool{}}, places: map[string]int{}, excluded: map[string]bool{}}
 	var err error
 	if c.walker.exclude, err = c.walker.readExclusions(opts.Exclude); err != nil {
 		return nil, err
@@ -97,7 +97,8 @@ type choice struct {
 	met      sightings
 	skipped  skipTally
 	problems tree.Problems
-	places   map[string]int // the entry at each path, or -1 if it is left out
+	places   map[string]int  // the entry at each path, or -1 if it is left out
+	excluded map[string]bool // the paths that a pattern has left out
 }
 
 func (c *choice) add(n Named) {
@@ -117,6 +118,9 @@ func (c *choice) add(n Named) {
 			c.places[inner] = at
 		}
 		if at < 0 {
+			if c.excluded[inner] && !n.Folder {
+				c.leftOutNames = append(c.leftOutNames, unsent{shown, n.Size, true})
+			}
 			return
 		} else if parent = at; c.listing.Entries[at].Kind != e.Kind {
 			c.problems.Add(shown, "one name on its path is both a file and a folder")
@@ -131,6 +135,7 @@ func (c *choice) add(n Named) {
 func (c *choice) leavesOut(inner string, kind listing.Kind) bool {
 	if by := c.walker.exclude.matching(inner, ""); len(by) > 0 {
 		c.met.note(sighted{inner: inner, by: by})
+		c.excluded[inner] = true
 		return true
 	}
 	folder, name := path.Split(inner)
