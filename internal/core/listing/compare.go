@@ -1,11 +1,15 @@
 package listing
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // A Difference has the files and symlinks that only one of two versions has, by their paths below the top.
 type Difference struct {
 	Removed, Added Subset
 	Emptied        Subset // the earlier version's entries whose files have lost all their bytes
+	skipped        Subset // its entries that a send no longer takes
 }
 
 // A Subset is some entries of a listing, in its order.
@@ -14,7 +18,8 @@ type Subset struct {
 	Bytes   int64
 }
 
-// Compare returns what now has removed from then, and added to it.
+// Compare returns what now has removed from then, and added to it. What a send skips is missing from now even if the
+// sender still has it, and an update leaves it in place. So it does not count as removed.
 func Compare(then, now *Listing) (d Difference) {
 	a, b := cursor{Listing: then, at: -1}, cursor{Listing: now, at: -1}
 	a.next()
@@ -22,7 +27,11 @@ func Compare(then, now *Listing) (d Difference) {
 	for !a.done() || !b.done() {
 		switch order := slices.Compare(a.path, b.path); {
 		case b.done() || !a.done() && order < 0:
-			a.moveTo(&d.Removed)
+			if a.isSkipped() {
+				a.moveTo(&d.skipped)
+			} else {
+				a.moveTo(&d.Removed)
+			}
 		case a.done() || order > 0:
 			b.moveTo(&d.Added)
 		case then.Entries[a.at].Size > 0 && now.Entries[b.at].Size == 0:
@@ -39,7 +48,8 @@ func Compare(then, now *Listing) (d Difference) {
 // RemovesMost reports whether over half of then's files or bytes are gone. What is added counts against that, so
 // renaming files removes nothing.
 func (d Difference) RemovesMost(then *Listing) bool {
-	return 2*(len(d.Removed.Entries)-len(d.Added.Entries)) > then.Files() || 2*(d.Removed.Bytes+d.Emptied.Bytes-d.Added.Bytes) > then.ContentBytes()
+	files, bytes := then.Files()-len(d.skipped.Entries), then.ContentBytes()-d.skipped.Bytes
+	return 2*(len(d.Removed.Entries)-len(d.Added.Entries)) > max(files, 0) || 2*(d.Removed.Bytes+d.Emptied.Bytes-d.Added.Bytes) > bytes
 }
 
 // A cursor visits the entries that are no folders. Their paths ascend, element by element.
@@ -60,6 +70,22 @@ func (c *cursor) next() {
 		c.path = append(c.path, c.Entries[i].Name)
 	}
 	slices.Reverse(c.path)
+}
+
+// isSkipped reports whether a name on the entry's path is one that a send skips. A ._NAME may be a resource fork,
+// which is sent, unless it has the size that macOS gives to one without a fork.
+func (c *cursor) isSkipped() bool {
+	const macNoteBytes = 4096
+	for depth, name := range c.path {
+		isJunk := IsJunk(name)
+		if strings.HasPrefix(name, "._") {
+			isJunk = depth == len(c.path)-1 && c.Entries[c.at].Size == macNoteBytes
+		}
+		if isJunk || IsPartial(name) || IsHomeTrash("/"+strings.Join(c.path[:depth+1], "/")) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *cursor) moveTo(s *Subset) {

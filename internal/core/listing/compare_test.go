@@ -48,3 +48,21 @@ func TestCompareFindsTheFilesThatOnlyOneVersionHas(t *testing.T) {
 		check(now, d.Added, has, had)
 	}
 }
+
+func TestWhatASendNowSkipsIsNotRemoved(t *testing.T) {
+	top, reel := Entry{Kind: Folder}, Entry{Name: "reel", Kind: File, Size: 10}
+	then := &Listing{Entries: []Entry{top,
+		{Name: ".DS_Store", Kind: File, Size: 100},
+		{Name: ".Trash", Kind: Folder}, {Name: "take", Parent: 2, Kind: File, Size: 100},
+		{Name: "._font", Kind: File, Size: 9},
+		{Name: "._reel", Kind: File, Size: 4096},
+		{Name: ".baton-00.partial", Kind: File, Size: 100},
+		reel,
+	}}
+	if d := Compare(then, &Listing{Entries: []Entry{top, reel}}); !slices.Equal(d.Removed.Entries, []int{4}) || d.RemovesMost(then) {
+		t.Errorf("without the fork: %+v", d)
+	}
+	if d := Compare(then, &Listing{Entries: []Entry{top}}); !d.RemovesMost(then) {
+		t.Errorf("without any file: %+v", d)
+	}
+}

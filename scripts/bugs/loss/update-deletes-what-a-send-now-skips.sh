@@ -17,7 +17,7 @@ for old in "$BATON_DA7122E" "$BATON_B613C1B" "$BATON_9F0F77B"; do
   "$old" dev down --dir net >>log 2>&1 && "$B" dev up --dir net >>log 2>&1 || fail upgrade
   list | grep -v scene.mov >want; echo "$old sent $(wc -l <want) files that must stay"
   rnd 31000 film/reel.mov; rm film/cut/scene.mov
-  V2=$(send film --replaces $V1 --again) && as bob receive $V2 --out out --overwrite >/dev/null || fail version 2
+  V2=$(send film --replaces $V1) && as bob receive $V2 --out out --overwrite >/dev/null || fail version 2
   list | diff want - || { echo "FAULT: the update did not delete just the cut scene"; exit 1; }
   "$B" dev down --dir net >>log 2>&1; rm -rf net film out
 done
