@@ -50,17 +50,22 @@ func (c *Client) Inheritance(ctx context.Context, delivery string) (Inheritance,
 	})
 }
 
-// A KeyChange is a contact that no longer stands for the id to which a delivery was sent.
+// A KeyChange is a contact that no longer stands for the id to which a delivery was sent, or may be outdated.
 type KeyChange struct {
 	Name string `json:"name"`
 	Old  ID     `json:"old"`
-	New  ID     `json:"new,omitzero"` // zero if the contact was removed
+	New  ID     `json:"new,omitzero"` // zero if the contact was removed, or Second is set
+	// Second, if set, is a newer contact with another id and a like name, such as "bob-new". Name still stands for Old.
+	Second string `json:"second,omitempty"`
 }
 
-func keyChangeOf(c home.KeyChange) KeyChange { return KeyChange{c.Name, ID(c.Old), ID(c.New)} }
+func keyChangeOf(c home.KeyChange) KeyChange {
+	return KeyChange{c.Name, ID(c.Old), ID(c.New), c.Second}
+}
 
-// A KeyChangedError means that a new version would inherit the id of a contact that has been given another id, or
-// removed, since the earlier version was sent. Its class is [ErrUsage]. To decide, set To in [SendOptions].
+// A KeyChangedError means that a new version would inherit the id of a contact that has been given another id, was
+// removed, or has got a second contact, since the earlier version was sent. Its class is [ErrUsage]. To decide,
+// set To in [SendOptions].
 type KeyChangedError struct {
 	error
 	Changes []KeyChange

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,11 +27,13 @@ func (h *Home) noteFormer(removed Contacts) error {
 	})
 }
 
-// A KeyChange is a contact's name that no longer stands for an id.
+// A KeyChange is a contact's name that no longer stands for an id, or may be outdated.
 type KeyChange struct {
 	Name string
 	Old  identity.ID
 	New  identity.ID // zero if the contact was removed, and has no other name
+	// Second, if set, says that the name still stands for Old, and that this other contact may be its new id.
+	Second string `cbor:",omitempty"`
 }
 
 // KeyChanges returns all that this home has seen, in the order of their names. A contact that only got another name
@@ -45,7 +48,7 @@ func (h *Home) KeyChanges() (changes []KeyChange, _ error) {
 		now := contacts.lookalike(name)
 		for _, old := range ids {
 			if now != old && (now != identity.ID{} || contacts.NameOf(old) == "") {
-				changes = append(changes, KeyChange{name, old, now})
+				changes = append(changes, KeyChange{Name: name, Old: old, New: now})
 			}
 		}
 	}
@@ -54,6 +57,35 @@ func (h *Home) KeyChanges() (changes []KeyChange, _ error) {
 	})
 	return changes, err
 }
+
+// Doubts returns [Home.KeyChanges], and then each contact whose name is part of another id's name, as "bob" is of
+// "bob-new" and "Bob 2". That is a guess, so it may cause a question, and must never choose a recipient.
+func (h *Home) Doubts() ([]KeyChange, error) {
+	changes, err := h.KeyChanges()
+	contacts, unread := h.Contacts()
+	names, byWords := contacts.Names(), map[string][]string{}
+	for _, name := range names {
+		key := strings.Join(wordsOf(name), " ")
+		byWords[key] = append(byWords[key], name)
+	}
+	for _, second := range names {
+		words := wordsOf(second)
+		for from := range words {
+			for to := from + 1; to <= len(words); to++ {
+				for _, name := range byWords[strings.Join(words[from:to], " ")] {
+					if contacts[name] != contacts[second] {
+						changes = append(changes, KeyChange{Name: name, Old: contacts[name], Second: second})
+					}
+				}
+			}
+		}
+	}
+	return slices.Compact(changes), cmp.Or(err, unread)
+}
+
+var word = regexp.MustCompile(`[\pL\pM]+|\pN+`)
+
+func wordsOf(name string) []string { return word.FindAllString(strings.ToLower(name), -1) }
 
 // lookalike returns the id of the contact with this name, or else of one whose name differs only in case, or zero.
 func (c Contacts) lookalike(name string) identity.ID {

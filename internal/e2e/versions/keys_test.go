@@ -43,6 +43,25 @@ func TestACorrectionDoesNotGoToAContactsOldKey(t *testing.T) {
 	})
 }
 
+func TestASecondContactOfALikeNameNeedsOneDecision(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		s.edit("contact", "add", "Bob's assistant", s.id(s.carol).String())
+		last := s.send("--to", "bob").id
+		s.edit("contact", "add", "bob at home", s.id(s.bob).String())
+		for _, name := range []string{"bobby", "bob-new", "New Bob", "bob2"} {
+			s.edit("contact", "add", name, s.id(s.dave).String())
+			s.render(frame(1))
+			if name != "bobby" {
+				ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--replaces", last), 2, "bob ("+s.id(s.bob).String()+") may have another id now, that of "+name, "--to")
+				last = s.send("--replaces", last, "--to", "bob").id
+				s.render(frame(1))
+			}
+			last = s.send("--replaces", last).id
+		}
+	})
+}
+
 func TestAddingAnOldKeyOneselfIsTheDecision(t *testing.T) {
 	ct.Quick(t)
 	inStudio(t, func(s *studio) {

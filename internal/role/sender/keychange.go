@@ -1,8 +1,8 @@
 package sender
 
 // A new version inherits ids, but the user thinks in names. So it inherits no id whose contact has been given another
-// id, or removed, since the replaced version was sent. Each delivery has a note of the changes that came before
-// this home named their ids in it.
+// id, was removed, or has got a second contact of a like name, since the replaced version was sent. Each delivery has a
+// note of the changes that came before this home named their ids in it.
 
 import (
 	"fmt"
@@ -43,7 +43,7 @@ func concerning(all []home.KeyChange, to Addressees) []home.KeyChange {
 
 // changedKeys returns the changes that have come to heirs since the replaced version was sent.
 func (s *send) changedKeys(heirs Addressees) ([]home.KeyChange, error) {
-	all, err := s.Home.KeyChanges()
+	all, err := s.Home.Doubts()
 	if _, noted := note.Read[sources](s.Home, memo.Kind, s.Replaces.String(), sourcesFile); err == nil && !noted {
 		all, err = s.withStrangers(all, heirs)
 	}
@@ -79,7 +79,9 @@ func (s *send) checkKeys(known *record.Record) error {
 	var what []string
 	for _, c := range changes {
 		how := " has another id now"
-		if c.New == (identity.ID{}) {
+		if c.Second != "" {
+			how = " may have another id now, that of " + printable.Text(c.Second)
+		} else if c.New == (identity.ID{}) {
 			how = " is no longer a contact"
 		}
 		what = append(what, printable.Text(c.Name)+" ("+c.Old.String()+")"+how)

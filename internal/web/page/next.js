@@ -7,7 +7,7 @@ import { tickBox } from "./forms.js";
 
 /**
  * @typedef {{ regions?: string[], volunteers?: string[] }} Holders
- * @typedef {{ name: string, old: string, new?: string }} KeyChange
+ * @typedef {{ name: string, old: string, new?: string, second?: string }} KeyChange
  * @typedef {object} Next The part of a form that only a new version has.
  * @property {string} [earlier] the id of the delivery that it replaces
  * @property {string} [heading] of that delivery
@@ -26,8 +26,9 @@ export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.han
   (d.versions ?? []).every((v) => v.version <= d.version || v.standing === "cancelled" || v.standing === "expired");
 
 /** @param {KeyChange} change */
-const keyChangeText = (change) => h("p", h("strong", h("bdi", change.name)), change.new
-  ? ` has another id than the earlier version went to. This form has the new id, ${shortID(change.new)}`
+const keyChangeText = (change) => h("p", h("strong", h("bdi", change.name)), change.second
+  ? [" may have a new id, that of your contact ", h("strong", h("bdi", change.second)), `. This form still has the earlier id, ${shortID(change.old)}`]
+  : change.new ? ` has another id than the earlier version went to. This form has the new id, ${shortID(change.new)}`
   : ` is no longer your contact. This form still has that id, ${shortID(change.old)}`);
 
 /**
