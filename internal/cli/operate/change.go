@@ -294,7 +294,7 @@ func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Messag
 }
 
 // takeUp stores the epochs of file in dir, or else in the user's home, and returns the newest that is known there.
-func takeUp(ctx context.Context, dir, file string) (*network.Network, error) {
+func takeUp(ctx context.Context, dir, file string, warn func(string)) (*network.Network, error) {
 	if _, err := openHome(ctx); dir == "" && errors.Is(err, home.ErrNotJoined) {
 		n, _, err := authority.ReadDraft(file)
 		if err == nil {
@@ -309,14 +309,16 @@ func takeUp(ctx context.Context, dir, file string) (*network.Network, error) {
 		return n.Newest(), nil
 	}
 	n, _, err := findNetwork(ctx, dir, "")
-	if err == nil {
+	var stale bool
+	if err == nil && dir == "" {
 		_, _, err = authority.Adopt(n, file)
-	}
-	if err == nil && dir != "" {
-		err = authority.NoteFresh(dir)
+	} else if err == nil {
+		stale, err = authority.Freshen(dir, n, file)
 	}
 	if err != nil {
 		return nil, err
+	} else if stale {
+		warn("that file is no newer than this folder's backup, so the folder still signs no list of gateways; give it a record node's identity/network.json")
 	}
 	n, bare := n.Newest(), filepath.Join(dir, authority.NetworkFile)
 	if kept, unread := authority.ReadNetwork(bare); dir != "" && unread == nil && kept.Is(n) && kept.Epoch < n.Epoch { // a folder with no key
@@ -334,7 +336,7 @@ or before ` + "`join`" + ` with an invite of that age. A node must be started ag
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		n, err := takeUp(cmd.Context(), *dir, args[0])
+		n, err := takeUp(cmd.Context(), *dir, args[0], output.For(cmd).Warn)
 		if err != nil {
 			return err
 		}

@@ -184,6 +184,14 @@ func (n *Network) keepGateways(list *signedGateways) error {
 	return nil
 }
 
+// IsBehind reports whether another copy of the network knows a later epoch, or a later list of either kind.
+func (n *Network) IsBehind(other *Network) bool {
+	return n.Newest().Epoch < other.Newest().Epoch || slices.ContainsFunc([]signed.Kind{GatewayList{}.Kind(), WebList{}.Kind()}, func(kind signed.Kind) bool {
+		theirs := other.listOf(kind).Load()
+		return theirs != nil && theirs.follows(cmp.Or(n.listOf(kind).Load(), new(signedGateways)).GatewayList)
+	})
+}
+
 // Learn adopts the epochs and the gateways that another copy of the network knows.
 func (n *Network) Learn(other *Network) error {
 	if err := n.Follow(other.Newest().EpochCertificates(epoch.First)...); err != nil {

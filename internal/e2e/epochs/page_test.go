@@ -1,6 +1,7 @@
 package epochs_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,25 @@ func offline(c console.Console, line string) cluster.Result {
 	c.Node("relay-0").Host.CutOff()
 	defer c.Node("relay-0").Host.Reconnect()
 	return c.Try("relay-0", line)
+}
+
+func TestAFileThatIsNoNewerThanTheBackupFreshensNoFolder(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
+		keep := func(name string) { ct.Check(c, os.WriteFile(c.Path(name), []byte(c.Read("$net/network.json")), 0o600)) }
+		keep("without-a-list")
+		c.Do("operator network page --dir $net --address https://first.example.com/")
+		keep("with-an-earlier-list")
+		c.Do("operator network page --dir $net --address https://former.example.com/")
+		c.Do("operator network backup --dir $net --out ./backup")
+		c.Do("operator network page --dir $net --address https://present.example.com/")
+		ct.Fails(c, offline(c, "network restore --dir ./vault --from ./backup"), 0)
+		add := "network gateways --dir ./vault --add " + identity.NewKey().ID().String() + "@127.0.0.1:7443 --web wss://gateway.example.com"
+		for _, file := range []string{"./without-a-list", "./with-an-earlier-list", "./vault/network.json"} {
+			updated := offline(c, "network update --dir ./vault "+file)
+			ct.Fails(c, offline(c, add), 75, "from a backup")
+			ct.Fails(c, updated, 0, "no newer than this folder's backup")
+		}
+	})
 }
 
 func TestAnOfflineFolderSignsNothingByWhatMayBeOutOfDate(t *testing.T) {

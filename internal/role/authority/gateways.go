@@ -23,18 +23,37 @@ const unseenFile = "gateways.unseen"
 // staleFile exists from a folder's restore until it has been told the network's lists of gateways.
 const staleFile = "gateways.stale"
 
-// NoteFresh notes that the operator's folder in dir, if it is one, has the network's present lists.
-func NoteFresh(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, staleFile)); err != nil { // the folder may be read-only
-		return nil //nolint:nilerr // there is no note to remove
+func isStale(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, staleFile))
+	return err == nil
+}
+
+// noteFresh notes that the operator's folder in dir, if it is one, has the network's present lists.
+func noteFresh(dir string) error {
+	if !isStale(dir) { // the folder may be read-only
+		return nil
 	}
 	return fault.Local.Wrap(os.Remove(filepath.Join(dir, staleFile)))
+}
+
+// Freshen is [Adopt] for the folder in dir, whose network is n. If that is a restored folder of the operator's, it may
+// sign lists again, unless the file is known to be no newer than the backup. Freshen reports whether it still may not.
+func Freshen(dir string, n *network.Network, file string) (stale bool, _ error) {
+	theirs, _ := os.Stat(file) // Adopt reports an error
+	own, _ := os.Stat(filepath.Join(dir, NetworkFile))
+	given, _, err := Adopt(n, file)
+	if err != nil {
+		return false, err
+	} else if given.IsBehind(n) || os.SameFile(theirs, own) {
+		return isStale(dir), nil
+	}
+	return false, noteFresh(dir)
 }
 
 // checkFresh reports why the folder may sign no list. A list replaces all earlier ones, so one that is made from a
 // backup's would bring back the gateways and the page that were taken out since.
 func (a *Authority) checkFresh() error {
-	if _, err := os.Stat(filepath.Join(a.Dir, staleFile)); err == nil {
+	if isStale(a.Dir) {
 		return fault.WithHint(fault.Later.Errorf("%s is from a backup, and too few record nodes answer to tell it the present gateways and page", a.Dir), offlineHint)
 	}
 	return nil
@@ -103,7 +122,7 @@ func (a *Authority) SwapGateways(ctx context.Context) chain.Swap {
 	defer cancel()
 	swap := chain.SwapGateways(ctx, client, a.Network)
 	if swap.Answered >= a.Network.Quorum() {
-		_ = NoteFresh(a.Dir) // or else the folder goes on refusing to sign
+		_ = noteFresh(a.Dir) // or else the folder goes on refusing to sign
 	}
 	return swap
 }
