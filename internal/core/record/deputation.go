@@ -113,6 +113,19 @@ func (d Deputation) Next(deputy identity.ID, removed bool, now time.Time) statem
 	return word
 }
 
+// After returns the removal d, dated later than an appointment that seems to follow it. Clocks may differ, and a send
+// may appoint her just as she is removed. Once she is named again, only the dates show that she was removed since.
+func (d Deputation) After(appointed time.Time) Deputation {
+	if len(d.Turns) == 0 {
+		d.Turns = []int64{d.Time}
+	}
+	d.Turns = slices.Clone(d.Turns)
+	last := &d.Turns[len(d.Turns)-1]
+	*last = max(*last, appointed.UnixMilli()+1)
+	d.Time = max(d.Time, *last)
+	return d
+}
+
 // A Turn is a naming or a removal of a deputy.
 type Turn struct {
 	Time    time.Time

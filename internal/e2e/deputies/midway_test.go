@@ -13,10 +13,12 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 )
 
 // removeDuring removes dora, and returns the result of her running edit. If she was refused with so many votes that a
@@ -139,6 +141,28 @@ func TestARemovedDeputysRevocationBesideAnUnfinishedCorrection(t *testing.T) {
 		} else {
 			ct.Check(t, ran.Err())
 		}
+	})
+}
+
+// Record nodes' clocks differ, so the date of her appointment may be later than that of the removal which follows it.
+func TestADeputyWhoIsNamedAgainCancelsNothingEarlierWhateverTheDates(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		s.run(s.alice, "deputy", "add", "dora")
+		id, _ := s.send()
+		h := ct.Must(home.Open(s.alice.Home))(t)
+		client := front.NewClient(h.Key)
+		defer client.Close()
+		ctx, records := s.alice.Context(t.Context()), quorum.New(h.Network, h.Key, client)
+		known := ct.Must(records.Read(ctx, ct.Must(delivery.ParseID(id))(t)))(t)
+		early := statement.Appointment{Delivery: known.ID, Time: time.Now().Add(time.Minute).UnixMilli(), Deputy: known.Deputies[0].Recipient, From: h.Member.Name}
+		ct.Check(t, records.Propose(ctx, known.ID, []signed.Message{signed.Sign(h.Key, h.Network.ID, early)}, nil))
+		s.run(s.alice, "deputy", "remove", "dora")
+		s.run(s.alice, "deputy", "add", "dora")
+		if ran := s.dora.Run(t.Context(), "cancel", id); ran.Code == 0 || last[baton.Status](t, s.alice, "status", id).State == baton.Cancelled {
+			t.Errorf("she exits %d: %s", ran.Code, ran.Stderr)
+		}
+		later, _ := s.send()
+		s.run(s.dora, "cancel", later)
 	})
 }
 

@@ -129,11 +129,8 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 		return Deputy{}, err
 	}
 	last := all[id]
-	if last.Unsettled() {
-		live, err := a.liveSent(ctx)
-		if err != nil {
-			return Deputy{}, err
-		} else if last, err = a.settle(ctx, last, live); err != nil {
+	if last.Removed && last.EverNamed() {
+		if last, err = a.closeRemoval(ctx, last); err != nil {
 			return Deputy{}, err
 		}
 	}
@@ -145,6 +142,28 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 		return Deputy{}, err
 	}
 	return a.describeDeputy(ctx, id, word.Time)
+}
+
+// closeRemoval settles a removal, and returns it with a date that follows her appointments to the live deliveries.
+func (a *Account) closeRemoval(ctx context.Context, removal record.Deputation) (record.Deputation, error) {
+	live, err := a.liveSent(ctx)
+	if err != nil {
+		return removal, err
+	} else if removal, err = a.settle(ctx, removal, live); err != nil {
+		return removal, err
+	}
+	appointments, err := onEach(ctx, a, live, func(ctx context.Context, id delivery.ID) ([]time.Time, error) {
+		known, err := a.Read(ctx, id, "")
+		if err != nil || !known.Appointed(removal.Deputy) {
+			return nil, err
+		}
+		deputy, _ := known.Deputy(removal.Deputy)
+		return []time.Time{deputy.Since}, nil
+	})
+	for _, appointed := range appointments {
+		removal = removal.After(appointed)
+	}
+	return removal, err
 }
 
 // appointEverywhere appoints a deputy to the live deliveries, later versions first. So once she can revoke someone
