@@ -97,12 +97,16 @@ func (o *Options) withPaths(resolve func(path string) string) *Options {
 }
 
 // lock keeps a second command with the same key from running beside this one.
-func (o *Options) lock() (unlock func(), _ error) {
-	dir, err := o.Home.WorkDir(workKind, "locks")
+func (o *Options) lock() (unlock func(), _ error) { return o.lockAs("") }
+
+const locksKey = "locks"
+
+func (o *Options) lockAs(prefix string) (unlock func(), _ error) {
+	dir, err := o.Home.WorkDir(workKind, locksKey)
 	if err != nil {
 		return nil, err
 	}
-	return disk.Lock(filepath.Join(dir, o.resolved().key()), o.what())
+	return disk.Lock(filepath.Join(dir, prefix+o.resolved().key()), o.what())
 }
 
 func (o *Options) what() string { return "send " + printable.Text(o.Path) }
@@ -161,7 +165,7 @@ func (s *send) findEarlier() error {
 	all, err := s.readIndex()
 	if err != nil {
 		return err
-	} else if s.keyChanges, err = s.Home.KeyChanges(); err != nil {
+	} else if s.keyChanges, err = s.Home.Doubts(); err != nil {
 		return err
 	}
 	keys, onDrives := s.keysInPlace(), s.keyOnDrives()
