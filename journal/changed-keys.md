@@ -30,7 +30,7 @@ The rule also covers the rerun of a stopped correction. It costs one small file 
 
 ## What it can't know
 
-Earlier releases kept no former ids, so a change made before the upgrade is not seen. Nor is a second contact that is added while the first stays.
+Earlier releases kept no former ids, so a change made before the upgrade is not seen. Nor is a second contact that is added while the first stays, unless [its name is like the first's](bugs/leftovers-of-keys-and-patterns.md).
 
 ## Tests
 

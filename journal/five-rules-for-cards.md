@@ -73,5 +73,4 @@ It found none of the tester's eleven. It has no consents, patterns, markers, hoo
 
 - A card that is copied and gets new times or contents in most files is not known again. Nor is a file that is moved into another card.
 - The next job under an old name corrects the last if both are mostly one shared file, and go to the same people.
-- A person's correction counts once it is on record. While hers still scans, autosend's can go.
 - Nothing keeps a card from changing between the check and a hook's wipe.

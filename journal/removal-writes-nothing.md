@@ -45,7 +45,7 @@ One slip of mine passed every test of the record nodes alone: a node crashed whe
 ## Limits
 
 - If an earlier release named her again during an unsettled removal, a cancel of hers that has its votes is no longer shown as begun. Nodes now refuse such a naming, but one node that has missed the removal can still take it from an old program.
-- If the nodes' clocks differ, an appointment just before a removal may seem to follow it. She can then cancel that delivery once she is named again, as at f6dab36.
+- If the nodes' clocks differ, an appointment just before a removal may seem to follow it. [`deputy add` now makes up for that](bugs/appointment-dated-after-the-removal.md).
 - A removed deputy's `revoke` exits 1 if it could not reach a correction that she had seen under way. That answer is true, and tells her what to ask of the sender.
 
 ## `Vacancy` and `WholeTeam`

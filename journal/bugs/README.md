@@ -12,9 +12,12 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | A4 and parts of A13 | [A shortage withheld, kept and deleted the wrong third copies](shortage-and-third-copies.md) | mended in part. Unequal disks, regions and uplinks still hide a shortage | among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later |
 | A7 | [An ETag that outlasts an edit lost the edit, and gave wrong receipts](etag-outlasts-an-edit.md) | mended, except for an edit that keeps the ETag and the size within two seconds of the last write | one more request for each object that is replaced or has parts, and a second line of notes for each object. What bb3da490 noted is read once more, and so is an object whose join a stop has interrupted |
 | A14 | [An update replaced an edited file of which the home had no checksum](edit-replaced-without-a-checksum.md) | mended, except where the times show nothing | a touched file needs `baton check` first, if the home has no checksums |
-| B1 | [`autosend` sent what a person had kept back](card-sent-against-a-persons-will.md) | mended, but for a card that is copied and changed, and a correction by hand that is not yet on record | a consent for each late file of a card that a person has cancelled or corrected, and for a card whose recipients or patterns the command has lost |
+| B1 | [`autosend` sent what a person had kept back](card-sent-against-a-persons-will.md) | mended, but for a card that is copied and changed, and a next job that is mostly the last one's files | a consent for each late file of a card that a person has cancelled or corrected, and for a card whose recipients or patterns the command has lost |
 | B2 | [Old files and a symlink's target went out](old-files-and-links-go-out.md) | mended. Access lists other than Linux's POSIX ones are not seen | where an access list is involved, only the recipient can enter the old files. A folder of old files must be renamed to be sent |
-| B8 | [A saved password, a copied excluded file, and a contact's old key](leftovers-of-keys-and-patterns.md) | the first is mended, and the others in part | one more question after a sent file is restored from an excluded backup, and one for an old delivery to people who are no contacts |
+| A14 | [`autosend` did not wait for a clip in an excluded folder](clip-in-an-excluded-folder.md) | mended, except on a drive that is mounted in the excluded folder | without `--when`, each glance lists a card's excluded folders, and a file there that never rests keeps the card waiting |
+| B6 (K11) | [A `revoke` that is cut short leaves a running correction's key to its person](killed-revoke-leaves-a-corrections-key.md) | open | none |
+| B6 (K16) | [With wrong clocks, a deputy who was named again could cancel an earlier delivery](appointment-dated-after-the-removal.md) | mended, unless an earlier release names her again | naming a former deputy again reads each live delivery once more |
+| B8 | [A saved password, a copied excluded file, and a contact's old key](leftovers-of-keys-and-patterns.md) | the first is mended, and the others in part | one more question after a sent file is restored from an excluded backup, and one for an old delivery to people who are no contacts. A changed file with the size of one in an excluded folder, and a new contact of a like name, cause one too |
 | C2, and part of A11 | [Commands overlooked a package's other versions](versions-overlooked-each-other.md) | mended, but for two sentences of the page's form | a list reads a replaced delivery's successors if neither it nor the cache has them. A receive of a replaced version reads one more record, for 3 s at most |
 | D3 | [A bucket's errors were repeated for ever, or were fatal though they pass](bucket-errors-in-the-wrong-class.md) | mended, except that a rerun can still take a killed run's late write for another program's, once | a source of keys that fails for over five minutes now ends a transfer with 75 |
 | E1 and part of D4 | [A card went twice, stayed held, or lost its place](card-sent-twice-or-held-for-good.md) | mended. A card in line can still lose its place to the first try of a new card, and a correction at each try | a held card is scanned every five minutes. A card that is renamed during its upload starts anew |
@@ -25,7 +28,7 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | new | [A refused `join` leaves a key that blocks `key restore`](refused-join-blocks-the-restore.md) | open | none |
 | new | [A run with other `--mail-events` uses up a mail's events](mail-for-other-events-uses-up-overdue.md) | open | none |
 | new | [After one slip in a rescue's draft, the tools' advice keeps the network down for good](instead-can-never-rescue.md) | open | none |
-| new | [Any file of the network lifts a restored folder's guard, so a removed gateway still comes back](any-file-freshens-a-restored-folder.md) | open | none |
+| new | [Any file of the network lifts a restored folder's guard, so a removed gateway still comes back](any-file-freshens-a-restored-folder.md) | mended, except for an outdated file that knows all that the backup does | a list that was signed offline before the backup must reach the record nodes before their file counts |
 | new | [Record nodes that wait to join outvote the real ones in the alerts](waiting-record-nodes-outvote-the-alerts.md) | open | none |
 | new | [Taking the last member out of a group stops a watch for all its senders](emptied-group-stops-the-whole-watch.md) | open | none |
 | new | [The same send starts anew if its group has changed, and waits behind its own upload](changed-group-waits-behind-its-own-upload.md) | open | none |

@@ -1,9 +1,9 @@
 # Any file of the network lifts a restored folder's guard, so a removed gateway still comes back
 - Rows: none (found after bb3da490)
-- Scripts: any-file-freshens-a-restored-folder
-- Tests: none
-- State: open
-- Cost: none
+- Scripts: any-file-freshens-a-restored-folder, old-file-of-the-backups-age-freshens-a-folder (open)
+- Tests: TestAFileThatIsNoNewerThanTheBackupFreshensNoFolder
+- State: mended, except for an outdated file that knows all that the backup does
+- Cost: a list that was signed offline before the backup must reach the record nodes before their file counts
 
 A model found it as a tester, and this is its note.
 
@@ -14,4 +14,6 @@ A model found it as a tester, and this is its note.
 
 **Cause.** `takeUp` (`cli/operate/change.go`) calls `authority.NoteFresh` after any file of the same network, even one with no list, or with an earlier list or epoch than the backup has.
 
-**Fix.** Stay stale, and say why, if the file is behind the folder: an earlier epoch, or a list that is absent or earlier.
+**Fix.** `authority.Freshen` leaves the folder stale, and the command says why, if the file is behind the folder: an earlier epoch, or a list that is absent or earlier. The folder's own file does not count either.
+
+**What is left.** A copy from the day of the backup has the same bytes as a record node's file if nothing has changed since. No offline check can tell those apart, unless record nodes sign and date their files, which is a new format.

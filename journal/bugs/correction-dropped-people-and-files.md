@@ -1,8 +1,8 @@
 # A correction silently dropped people, or nearly all files
 - Rows: A11 of the list at bb3da490
 - Scripts: none; `correction-for-one-more-house-drops-the-rest` and `correction-cuts-the-master-unseen` showed it
-- Tests: TestWhomACorrectionLeavesOutIsNamedAndStillAwaited, TestACorrectionThatLacksMostFilesAsksFirst, TestCompareFindsTheFilesThatOnlyOneVersionHas
-- State: mended, but skipped names count as missing
+- Tests: TestWhomACorrectionLeavesOutIsNamedAndStillAwaited, TestACorrectionThatLacksMostFilesAsksFirst, TestCompareFindsTheFilesThatOnlyOneVersionHas, TestWhatASendNowSkipsIsNotRemoved
+- State: mended
 - Cost: a version that lacks over half of the files or bytes needs `--again`. Each correction reads the earlier listing from the home once more
 
 A model found both. `send --replaces ID --to-link "New house"` went to that house alone, and the others left `sent --unsigned`. A folder with only the mended frame cut the 49 others, and no line said so.
@@ -17,4 +17,4 @@ A model found both. `send --replaces ID --to-link "New house"` went to that hous
 
 **What a tester of the fix found.** `--again` also overrides revocations, so following the new hint gave the version to someone who was revoked. A flag of its own would be a feature, so an `--again` that the files need now answers only that (TestConsentToMissingFilesLetsNoRevokedPersonIn). A master of 0 bytes passed, since its path was still there; emptied files now count. A file that is merely shorter does not: a new encoding may well be half the size.
 
-**Open.** A second reader saw that names which an earlier release sent, and which are skipped now, count as removed, though an update leaves them in place. That is why `update-deletes-what-a-send-now-skips` has `--again`. `listing.Compare` should pass over them, and the script then drop the flag.
+**Skipped names.** A second reader saw that names which an earlier release sent, and which are skipped now, counted as removed, though an update leaves them in place. `listing.Compare` now passes over them, and `update-deletes-what-a-send-now-skips` needs no `--again`. A listing can't show whether a `._NAME` held a resource fork, and a folder of old fonts has no other data. So only one of 4,096 bytes, which macOS writes for a file with no fork, is passed over.
