@@ -28,11 +28,13 @@ type scene struct {
 	dir               string
 }
 
-func play(t *testing.T, story func(s scene)) {
+func play(t *testing.T, story func(s scene)) { playAmong(t, 1, story) }
+
+func playAmong(t *testing.T, relays int, story func(s scene)) {
 	t.Parallel()
 	ct.Quick(t)
 	ct.InFakeTime(t, func(t *testing.T) {
-		c := ct.Start(t, cluster.Options{Relays: 1, Records: 1, Users: []string{"alice", "bob", "carol"}})
+		c := ct.Start(t, cluster.Options{Relays: relays, Records: 1, Users: []string{"alice", "bob", "carol"}})
 		story(scene{c, t, c.User("alice"), c.User("bob"), c.User("carol"), ct.Must(filepath.EvalSymlinks(t.TempDir()))(t)})
 	})
 }

@@ -92,6 +92,31 @@ func TestARepeatedJobSendsNothingAgain(t *testing.T) {
 	})
 }
 
+func TestARepeatedJobCallsNoLiveDeliveryEnded(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]string{"the same size": "two", "another size": "three"} {
+		t.Run(name, func(t *testing.T) {
+			playAmong(t, 3, func(s scene) {
+				s.write(treetest.Files{"reel/a": "one"})
+				job := s.job("JOB", "--copies", "3", "--timeout", "2m")
+				first := s.last(s.run(s.alice, job...))
+				s.write(treetest.Files{"reel/a": next})
+				for _, relay := range s.Relays() {
+					ct.Check(s.t, relay.Kill())
+					time.Sleep(time.Hour)
+					ct.Fails(s.t, s.alice.Run(s.t.Context(), job...), 75)
+				}
+				for _, relay := range s.Relays() {
+					ct.Check(s.t, relay.Restart(s.t.Context()))
+				}
+				time.Sleep(10 * time.Minute)
+				ct.Check(s.t, ct.Want("the repeat", s.last(s.run(s.alice, job...)).Delivery, first.Delivery))
+				s.wantSent(1)
+			})
+		})
+	}
+}
+
 func TestNoKillMakesAJobSendTwice(t *testing.T) {
 	play(t, func(s scene) {
 		s.write(treetest.Files{"reel/a": "one"})

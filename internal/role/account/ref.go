@@ -52,7 +52,7 @@ func (a *Account) SendOnce(ctx context.Context, ref, hashList string, options se
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	options.Resume = cmp.Or(sent, options.Resume)
+	options.Resume, options.Spent = cmp.Or(sent, options.Resume), sent != delivery.ID{}
 	adopt := func(id delivery.ID) error {
 		if sent != (delivery.ID{}) && id != sent {
 			return refSpent(ref, sent, "can't be completed from these files")

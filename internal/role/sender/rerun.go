@@ -50,6 +50,10 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 	}
 	s.adoptMoved()
 	result, err := s.goOn(ctx)
+	if errors.Is(err, errStartAnew) && s.spent != nil { // the same names and sizes have other bytes
+		s.unread, s.touched = true, false
+		result, _, err = s.awaitCopies(ctx, s.spent, false)
+	}
 	for errors.Is(err, errStartAnew) {
 		if err := s.beginNew(ctx); err != nil {
 			return Result{}, err

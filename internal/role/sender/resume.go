@@ -74,7 +74,10 @@ func (s *send) resumeFinished(ctx context.Context) (_ Result, finished bool, _ e
 		return Result{}, false, err
 	}
 	s.earlier, s.Again = known, false // it has made its delivery
-	return s.awaitCopies(ctx, known)
+	if s.Spent {
+		s.own, s.elsewhere, s.spent = s.own[:1], nil, known
+	}
+	return s.awaitCopies(ctx, known, true)
 }
 
 func errExpired(id delivery.ID) error { return errors.New("delivery " + id.Short() + " has expired") }
@@ -84,17 +87,21 @@ func errResumesOther(id delivery.ID, how string) error {
 }
 
 // awaitCopies waits for the relays to repair a delivery that this run can't upload. It returns with finished false
-// if the run has the files after all, or if only an upload would help.
-func (s *send) awaitCopies(ctx context.Context, known *record.Record) (_ Result, finished bool, _ error) {
-	for first := true; ; first = false {
+// if the run may have the files and seems to, or if it may make a new delivery and only an upload would help.
+func (s *send) awaitCopies(ctx context.Context, known *record.Record, mayHaveFiles bool) (_ Result, finished bool, _ error) {
+	for ; ; mayHaveFiles = false {
 		result, held, err := s.count(ctx, known)
 		if err != nil || result.Safe || result.Delivered {
 			return result, err == nil, err
 		}
-		if held.Verdict != placement.Short && held.Verdict != custody.Unknown || first && s.hasFiles(ctx) {
+		if !s.Spent && held.Verdict != placement.Short && held.Verdict != custody.Unknown || mayHaveFiles && s.hasFiles(ctx) {
 			return Result{}, false, nil
 		}
-		s.Progress.Wait(shortage(known, held) + ", and this send does not have its files to upload")
+		why := shortage(known, held) + ", and this send does not have its files to upload"
+		if held.Verdict == placement.Lost {
+			return Result{}, false, fault.WithHint(fault.Later.Errorf("%s", why), "it recovers if its relays return, or if you put its files back and run this again")
+		}
+		s.Progress.Wait(why)
 		if err := wait.Sleep(ctx, tuning.ReceiptLife); err != nil {
 			return Result{}, false, err
 		}
