@@ -154,17 +154,24 @@ func checkRecordReached(ctx context.Context, node *nodedir.Node, survey follow.S
 // checkGatewayReached asks whether a running gateway can be called at the address that users are given.
 func checkGatewayReached(ctx context.Context, node *nodedir.Node, survey follow.Survey) finding {
 	const check = "reachability"
-	gateways := node.Network.Gateways()
-	at := slices.IndexFunc(gateways, func(g network.Gateway) bool { return g.ID == node.Key.ID() })
-	if at < 0 && node.Network.IsGateway(node.Key.ID()) {
-		return finding{check, passed, "it takes only browsers, and the check of the gateways calls it as they do", ""}
-	} else if at < 0 {
+	all := listedIn(node.Network)
+	at := slices.IndexFunc(all, func(g listed) bool { return g.ID == node.Key.ID() })
+	if at < 0 {
 		return finding{check, problem, "the network does not list this gateway", "give its card to the network's operator, for `baton network gateways --add`"}
 	}
-	if f, wrong := judgeReach(ctx, node, survey, probe(ctx, node.Network, gateways[at].Peer()), openPortHint(node)); wrong {
-		return f
+	own := all[at]
+	if own.Addr != "" {
+		if f, wrong := judgeReach(ctx, node, survey, probe(ctx, node.Network, own.Peer()), openPortHint(node)); wrong {
+			return f
+		}
 	}
-	return finding{check, passed, "it answers at " + gateways[at].Addr, ""}
+	if own.Web != "" {
+		if err := probeAsBrowser(ctx, node.Network, network.Peer{ID: own.ID, Addr: own.Web}); err != nil {
+			return finding{check, problem, "this machine can't reach it at " + own.Web + " as a browser would: " + cmp.Or(errors.Unwrap(err), err).Error(),
+				"check its certificate and any reverse proxy; behind a router without NAT loopback, run `baton network status` from outside"}
+		}
+	}
+	return finding{check, passed, "it answers at " + strings.Join(slices.DeleteFunc([]string{own.Addr, own.Web}, func(addr string) bool { return addr == "" }), " and "), ""}
 }
 
 // checkReachability asks whether others can call a running node.

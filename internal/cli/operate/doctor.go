@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
+	"baton/internal/role/gateway"
 	"baton/internal/storage/nodedir"
 )
 
@@ -119,6 +120,9 @@ func examineNode(ctx context.Context, dir string) []finding {
 	}
 	if findings = append(findings, network...); node.Role == nodedir.Gateway {
 		findings = append(findings, checkRelays(ctx, node.Network, node.Key, survey.Roster))
+		if err := gateway.CheckCertificate(node); err != nil {
+			findings = append(findings, finding{"certificate", problem, err.Error(), "browsers can't connect; renew its files, or see whether the ACME authority can reach port 443"})
+		}
 	}
 	if running {
 		findings = append(findings, checkReachability(ctx, node, survey))

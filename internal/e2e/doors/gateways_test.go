@@ -82,9 +82,13 @@ func trusting(t *testing.T, cert *x509.Certificate) string {
 }
 
 func selfSigned(t *testing.T) (cert *x509.Certificate, file string) {
+	return selfSignedFor(t, time.Hour)
+}
+
+func selfSignedFor(t *testing.T, life time.Duration) (cert *x509.Certificate, file string) {
 	t.Helper()
 	key := ct.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(life)}
 	der := ct.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))(t)
 	return ct.Must(x509.ParseCertificate(der))(t),
 		writePEM(t, &pem.Block{Type: "CERTIFICATE", Bytes: der}, &pem.Block{Type: "PRIVATE KEY", Bytes: ct.Must(x509.MarshalPKCS8PrivateKey(key))(t)})
@@ -205,4 +209,36 @@ func TestAGatewayGetsItsCertificateByACME(t *testing.T) {
 	directory.Close() // so only a certificate that was kept can do
 	g.start(t)
 	ct.Eventually(t, 2*time.Minute, serves)
+}
+
+func TestAGatewayDropsATrialAuthoritysCertificate(t *testing.T) {
+	const name = "gateway.baton.test"
+	t.Setenv("PEBBLE_VA_NOSLEEP", "1")
+	t.Setenv("PEBBLE_WFE_NONCEREJECT", "0")
+	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1, Gateways: []string{":0"}})
+	g := newGateway(t, c, c.Gateways()[0])
+	for range 2 {
+		directory, root := authority(t, netip.MustParseAddrPort(g.addr).Port())
+		g.owner.Env = []string{trusting(t, directory.Certificate())}
+		succeed(t, g.owner, "gateway", "set", "--dir", g.dir, "--web-acme", name, "--web-acme-directory", directory.URL+"/dir")
+		g.start(t)
+		ct.Eventually(t, 2*time.Minute, func() error { _, err := get(t, g.addr, name, root); return err })
+		if said := g.owner.Run(t.Context(), "doctor", "--dir", g.dir).Stdout; strings.Contains(said, "certificate") {
+			t.Error(said)
+		}
+		g.process.Kill()
+	}
+}
+
+func TestDoctorFailsAGatewayThatNoBrowserCanUse(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1, Gateways: []string{":0"}})
+	_, expired := selfSignedFor(t, -time.Hour)
+	g := newGateway(t, c, c.Gateways()[0], "--web-cert", expired)
+	g.start(t)
+	succeed(t, g.owner, "network", "gateways", "--dir", c.Dir, "--add", g.card, "--web", "wss://"+g.addr, "--web-only")
+	ct.Eventually(t, time.Minute, func() error {
+		ran := g.owner.Run(t.Context(), "doctor", "--dir", g.dir)
+		return ct.Want("whether it names both faults in "+ran.Stdout, ran.Code == 1 && strings.Contains(ran.Stdout, "certificate for browsers has expired") && strings.Contains(ran.Stdout, "as a browser would"), true)
+	})
 }

@@ -3,15 +3,22 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/net/idna"
 
 	"baton/internal/core/fault"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
 
@@ -29,6 +36,50 @@ func ReadCertificate(settings nodedir.WebSettings) (*tls.Certificate, error) {
 		return nil, fault.Local.Errorf("read the certificate in %s and its key in %s: %w", settings.Cert, settings.Key, err)
 	}
 	return &cert, nil
+}
+
+// ErrExpired means that no browser accepts the gateway's certificate any more.
+var ErrExpired = errors.New("the certificate for browsers has expired")
+
+// CheckCertificate reports why the certificate that a gateway has on its disk is of no use. It is nil if the gateway needs none.
+func CheckCertificate(node *nodedir.Node) error {
+	files := node.Web
+	if files.ACME != "" {
+		files.Cert, files.Key = cachedFile(node), cachedFile(node)
+	} else if files.Cert == "" {
+		return nil
+	}
+	cert, err := ReadCertificate(files)
+	if files.ACME != "" && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no certificate for %s yet", files.ACME)
+	} else if err == nil && time.Now().After(cert.Leaf.NotAfter) {
+		return fmt.Errorf("%w, on %s", ErrExpired, cert.Leaf.NotAfter.Format(time.RFC3339))
+	}
+	return err
+}
+
+// cachedFile returns where the ACME library keeps the certificate with its key.
+func cachedFile(node *nodedir.Node) string {
+	name, _ := idna.Lookup.ToASCII(node.Web.ACME) // the library then orders none
+	return filepath.Join(node.CertificatesDir(), strings.TrimSuffix(name, "."))
+}
+
+// dropForeign deletes a certificate that came from another authority than the settings name now, such as a
+// trial one. The library keeps certificates by their name alone.
+func dropForeign(node *nodedir.Node) error {
+	note := filepath.Join(node.CertificatesDir(), "authority")
+	then, err := os.ReadFile(note)
+	if err == nil && string(then) == node.Web.Directory {
+		return nil
+	} else if err == nil {
+		err = os.RemoveAll(cachedFile(node))
+	} else {
+		err = disk.MkdirAll(node.CertificatesDir(), 0o700)
+	}
+	if err == nil {
+		err = disk.WriteFile(note, []byte(node.Web.Directory), 0o600)
+	}
+	return err
 }
 
 // webTLS returns the settings for browsers, or nil if the gateway has no certificate. keep keeps the certificate
@@ -68,6 +119,9 @@ func fromFiles(config Config, web *tls.Config) (keep func(context.Context), _ er
 // can't use up the authority's limits. The library renews the certificate.
 func byACME(config Config, web *tls.Config) (keep func(context.Context)) {
 	name := config.Node.Web.ACME
+	if err := dropForeign(config.Node); err != nil {
+		config.Log.Warn("the certificate may be from an earlier authority", "err", err)
+	}
 	manager := &autocert.Manager{
 		Prompt: autocert.AcceptTOS, HostPolicy: autocert.HostWhitelist(name),
 		Cache: autocert.DirCache(config.Node.CertificatesDir()), Client: &acme.Client{DirectoryURL: config.Node.Web.Directory},

@@ -91,6 +91,9 @@ func (d *directory) follow(ctx context.Context) {
 			d.Log.Warn("could not fetch the roster; keeping the last one", "err", err)
 		}
 		failing = err != nil
+		if spoilt := CheckCertificate(d.Node); errors.Is(spoilt, ErrExpired) {
+			err = errors.Join(err, spoilt)
+		}
 		d.Health(err)
 		_ = wait.Sleep(ctx, leastGap)
 		pause, cancel := context.WithTimeout(ctx, fetchEvery)
