@@ -9,6 +9,7 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/home"
 )
@@ -42,6 +43,16 @@ func addOnFlag(root *cobra.Command) {
 		cmd.SetContext(home.WithDir(cmd.Context(), found[0].Home))
 		return nil
 	}
+}
+
+// homeFor returns the home's folder for a command. A link in a delivery's place chooses its own network.
+func homeFor(cmd *cobra.Command) string {
+	if link, err := network.ParseDeliveryLink(cmd.Flags().Arg(0)); err == nil {
+		if h, err := peekHome(cmd); err == nil {
+			return h.Knowing(link).Dir
+		}
+	}
+	return home.DirFrom(cmd.Context())
 }
 
 // onFlags returns the flag that chooses each of some networks. Anyone can give a network any name, so it has the id.

@@ -48,7 +48,7 @@ func openClient(cmd *cobra.Command, link string, timeout time.Duration) (client 
 			noteLinksNetwork(cmd, client)
 		}
 	} else {
-		client, err = baton.Open(home.DirFrom(cmd.Context()))
+		client, err = baton.Open(homeFor(cmd))
 	}
 	if err == nil && client.Locked() {
 		_, err = unlock(cmd, client.Unlock)

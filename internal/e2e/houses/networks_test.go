@@ -3,10 +3,13 @@ package houses
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton"
+	"baton/internal/core/network"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -24,6 +27,9 @@ func TestAHomeTakesTheLinksOfAnotherNetwork(t *testing.T) {
 		run := bob.Run(ctx, "receive", first.Links[0].Secret, "--out", t.TempDir())
 		ct.Check(t, run.Err())
 		ct.Check(t, ct.Want("it names the flag", strings.Contains(run.Stderr, "--on "+on), true))
+		for _, args := range [][]string{{"status"}, {"check", path}, {"heal", path}, {"log"}, {"custody"}} {
+			ct.Check(t, bob.Run(ctx, slices.Insert(args, 1, first.Links[0].Secret)...).Err())
+		}
 		status := ct.Must(cluster.Last[baton.Status](studio.JSON(ctx, "status", first.Delivery.String())))(t)
 		ct.Check(t, ct.Want("who has signed", status.Recipients[0].Owner.String()+" "+string(status.Standing), bob.ID+" delivered"))
 
@@ -60,5 +66,41 @@ func TestAHomeTakesTheLinksOfAnotherNetwork(t *testing.T) {
 		ct.Check(t, run.Err())
 		ct.Check(t, ct.Want("the new member", strings.TrimSpace(run.Stdout), bob.ID))
 		ct.Check(t, ct.Want("it names the key's folder", strings.Contains(run.Stderr, "Your key is in "+bob.Home+": "), true))
+	})
+}
+
+func TestAGuestWhoJoinsARenamedNetworkMakesLinksThatOpen(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		c, ctx := ct.Start(t, cluster.Options{Relays: 3}), t.Context()
+		stranger := func() *cluster.User {
+			return &cluster.User{Binary: c.Binary, Home: filepath.Join(t.TempDir(), "home"), Host: cluster.NewHost()}
+		}
+		path, manifest := ct.Package(t, 2, 1e5, 1)
+		linkBy := func(sender *cluster.User) string {
+			return ct.Must(cluster.Last[baton.Handoff](sender.JSON(ctx, "send", path, "--to-link", "North")))(t).Links[0].Secret
+		}
+		gina, old := stranger(), linkBy(c.User("alice"))
+		ct.Receive(t, gina, old, manifest)
+
+		nodes, files := slices.Concat(c.Records(), c.Relays()), []string{c.NetworkFile}
+		for _, node := range nodes {
+			ct.Check(t, node.Kill())
+			files = append(files, filepath.Join(node.Dir, "identity", "network.json"))
+		}
+		for _, file := range files {
+			net := ct.Must(network.Parse(ct.Must(os.ReadFile(file))(t)))(t)
+			net.Name = "Larkspur"
+			ct.Check(t, os.WriteFile(file, net.Marshal(), 0o600))
+		}
+		for _, node := range nodes {
+			ct.Check(t, node.Restart(ctx))
+		}
+		time.Sleep(10 * time.Minute)
+
+		invite := strings.TrimSpace(c.Operator().Run(ctx, "network", "invite", "--dir", c.Dir, "--user", "gina").Stdout)
+		ct.Check(t, gina.Run(ctx, "join", invite).Err())
+		ct.Check(t, stranger().Run(ctx, "receive", linkBy(gina), "--out", t.TempDir(), "--timeout", "1m").Err())
+		ct.Check(t, gina.Run(ctx, "show", old).Err())
 	})
 }
