@@ -19,10 +19,12 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | B6 (K16) | [With wrong clocks, a deputy who was named again could cancel an earlier delivery](appointment-dated-after-the-removal.md) | mended, unless an earlier release names her again | naming a former deputy again reads each live delivery once more |
 | B8 | [A saved password, a copied excluded file, and a contact's old key](leftovers-of-keys-and-patterns.md) | the first is mended, and the others in part | one more question after a sent file is restored from an excluded backup, and one for an old delivery to people who are no contacts. A changed file with the size of one in an excluded folder, and a new contact of a like name, cause one too |
 | C2, and part of A11 | [Commands overlooked a package's other versions](versions-overlooked-each-other.md) | mended, but for two sentences of the page's form | a list reads a replaced delivery's successors if neither it nor the cache has them. A receive of a replaced version reads one more record, for 3 s at most |
+| C4 | [A repeated `--ref` and a second network's link denied a live delivery](live-delivery-denied.md) | mended | a repeat without its files waits while the delivery is endangered |
+| C6 | [`doctor` and `/healthz` passed a gateway that no browser could use](gateway-passes-without-browsers.md) | mended, except that `/healthz` does not see a reverse proxy that is down | behind a router without NAT loopback, `doctor` fails a sound gateway that takes only browsers |
 | D3 | [A bucket's errors were repeated for ever, or were fatal though they pass](bucket-errors-in-the-wrong-class.md) | mended, except that a rerun can still take a killed run's late write for another program's, once | a source of keys that fails for over five minutes now ends a transfer with 75 |
 | E1 and part of D4 | [A card went twice, stayed held, or lost its place](card-sent-twice-or-held-for-good.md) | mended. A card in line can still lose its place to the first try of a new card, and a correction at each try | a held card is scanned every five minutes. A card that is renamed during its upload starts anew |
 | new | [A recipient's heal waits for relays that "do not answer", though all are up](heal-waits-for-holders-that-answer.md) | open | none |
-| new | [A guest who joins a renamed network makes links that nobody can open](joined-guest-makes-dead-links.md) | open | none |
+| new | [A guest who joins a renamed network makes links that nobody can open](joined-guest-makes-dead-links.md) | mended | none |
 | new | [A hook that is stuck on the last event is never reported to the other hooks](stuck-ingest-is-never-reported.md) | open | none |
 | new | [A new monthly limit or new hours make a relay rest at once, with no handing on and no warning](new-limit-rests-with-the-only-copy.md) | open | none |
 | new | [A refused `join` leaves a key that blocks `key restore`](refused-join-blocks-the-restore.md) | open | none |

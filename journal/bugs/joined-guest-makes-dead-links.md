@@ -1,8 +1,8 @@
 # A guest who joins a renamed network makes links that nobody can open
 - Rows: none (found after bb3da490)
 - Scripts: joined-guest-makes-dead-links
-- Tests: none
-- State: open
+- Tests: TestAGuestWhoJoinsARenamedNetworkMakesLinksThatOpen
+- State: mended
 - Cost: none
 
 A model found it as a tester, and this is its note.
@@ -14,4 +14,4 @@ A model found it as a tester, and this is its note.
 
 **Cause.** `Home.Join` (`internal/home/join.go`) now keeps the guest's file if its hash differs from the invite's. Her links name that hash, and `chain.fetchFrom` finds no node that serves it. By reading, the same keeps a guest's edited addresses and timers, which `Network.Is` does not cover, and no command replaces them.
 
-**Fix.** If `Is` holds, take the invite's file, learn the guest's epochs, and `noteEdited` the guest's former hash, so that her old links still lead there.
+**Fix.** If `Is` holds, `join` takes the invite's file, learns the guest's epochs, and notes the guest's former hash, so that her old links still lead there.

@@ -9,7 +9,7 @@ One model gave the lead from the code, and another showed it with a copy of the 
 
 **Cause.** A home told networks apart by the hash of their files. `join`, `--on` and signatures go by the id, which anyone can put in a file.
 
-**Fix.** `Network.Is` compares the first epoch's hash, which covers the id and the record nodes' keys. A link of another network with a known id is refused before anything is written, under a lock. `join` never replaces a guest's file.
+**Fix.** `Network.Is` compares the first epoch's hash, which covers the id and the record nodes' keys. A link of another network with a known id is refused before anything is written, under a lock. `join` never replaces a guest's file by another network's.
 
 **Beyond the prototype.** The tester's patch of 21 lines refused every new file with a known id. That also refused the links of a network whose operator had only edited its name, which had worked. Such a link now leads to the network that the home has. A home in which bb3da490 has made such an annex keeps it, and `--on` names the two folders.
 
