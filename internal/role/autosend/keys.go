@@ -54,11 +54,12 @@ func (t *try) checkKeys(to sender.Addressees) error {
 func describe(changes []home.KeyChange) string {
 	var what []string
 	for _, c := range changes {
-		if c.Second != "" {
+		switch {
+		case c.Second != "":
 			what = append(what, "your new contact "+printable.Text(c.Second)+" may be another id of "+printable.Text(c.Name))
-		} else if c.New == (identity.ID{}) {
+		case c.New == identity.ID{}:
 			what = append(what, printable.Text(c.Name)+" is no longer a contact")
-		} else {
+		default:
 			what = append(what, fmt.Sprintf("your contact %s was %s, and is now %s", printable.Text(c.Name), c.Old, c.New))
 		}
 	}

@@ -69,14 +69,15 @@ func cachedFile(node *nodedir.Node) string {
 func dropForeign(node *nodedir.Node) error {
 	note := filepath.Join(node.CertificatesDir(), "authority")
 	then, err := os.ReadFile(note)
-	if err == nil && string(then) == node.Web.Directory {
-		return nil
-	} else if err == nil {
-		err = os.RemoveAll(cachedFile(node))
-	} else {
+	switch {
+	case err != nil:
 		err = disk.MkdirAll(node.CertificatesDir(), 0o700)
+	case string(then) == node.Web.Directory:
+		return nil
+	default:
+		err = os.Remove(cachedFile(node))
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = disk.WriteFile(note, []byte(node.Web.Directory), 0o600)
 	}
 	return err
