@@ -17,4 +17,4 @@ A model found both. `send --replaces ID --to-link "New house"` went to that hous
 
 **What a tester of the fix found.** `--again` also overrides revocations, so following the new hint gave the version to someone who was revoked. A flag of its own would be a feature, so an `--again` that the files need now answers only that (TestConsentToMissingFilesLetsNoRevokedPersonIn). A master of 0 bytes passed, since its path was still there; emptied files now count. A file that is merely shorter does not: a new encoding may well be half the size.
 
-**Skipped names.** A second reader saw that names which an earlier release sent, and which are skipped now, counted as removed, though an update leaves them in place. `listing.Compare` now passes over them, and `update-deletes-what-a-send-now-skips` needs no `--again`. A listing can't show whether a `._NAME` held a resource fork, and a folder of old fonts has no other data. So only one of 4,096 bytes, which macOS writes for a file with no fork, is passed over.
+**Skipped names.** A second reader saw that names which an earlier release sent, and which are skipped now, counted as removed, though an update leaves them in place. `listing.Compare` now passes over them, and `update-deletes-what-a-send-now-skips` needs no `--again`. A listing can't show whether a `._NAME` held a resource fork, and a folder of old fonts has no other data. So one is passed over only if it has the 4,096 bytes that macOS writes for a file with no fork, or is too small for a fork. The first form lacked the second case, and the script failed.

@@ -73,13 +73,14 @@ func (c *cursor) next() {
 }
 
 // isSkipped reports whether a name on the entry's path is one that a send skips. A ._NAME may be a resource fork,
-// which is sent, unless it has the size that macOS gives to one without a fork.
+// which is sent, unless it has the size that macOS gives to one without a fork, or is no larger than a blank fork.
 func (c *cursor) isSkipped() bool {
-	const macNoteBytes = 4096
+	const macNoteBytes, blankForkBytes = 4096, 286
 	for depth, name := range c.path {
 		isJunk := IsJunk(name)
 		if strings.HasPrefix(name, "._") {
-			isJunk = depth == len(c.path)-1 && c.Entries[c.at].Size == macNoteBytes
+			size := c.Entries[c.at].Size
+			isJunk = depth == len(c.path)-1 && (size == macNoteBytes || size <= blankForkBytes)
 		}
 		if isJunk || IsPartial(name) || IsHomeTrash("/"+strings.Join(c.path[:depth+1], "/")) {
 			return true

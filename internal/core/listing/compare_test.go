@@ -50,11 +50,12 @@ func TestCompareFindsTheFilesThatOnlyOneVersionHas(t *testing.T) {
 }
 
 func TestWhatASendNowSkipsIsNotRemoved(t *testing.T) {
-	top, reel := Entry{Kind: Folder}, Entry{Name: "reel", Kind: File, Size: 10}
+	top, reel := Entry{Kind: Folder}, Entry{Name: "reel", Kind: File, Size: 1000}
 	then := &Listing{Entries: []Entry{top,
 		{Name: ".DS_Store", Kind: File, Size: 100},
 		{Name: ".Trash", Kind: Folder}, {Name: "take", Parent: 2, Kind: File, Size: 100},
-		{Name: "._font", Kind: File, Size: 9},
+		{Name: "._font", Kind: File, Size: 900},
+		{Name: "._notes", Kind: File, Size: 100},
 		{Name: "._reel", Kind: File, Size: 4096},
 		{Name: ".baton-00.partial", Kind: File, Size: 100},
 		reel,
