@@ -2,6 +2,8 @@ package seeded
 
 import (
 	"errors"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"baton/internal/lab/workload"
@@ -69,4 +71,26 @@ var mainSend = Scenario{
 		}
 		return w
 	},
+}
+
+// manySends has two sends for each relay, of 9 MB on average.
+func manySends(name string, relays int) Scenario {
+	const within, smallest, largest, skew = 10 * time.Second, 1e6, 44e6, 1.3
+	uplinks, sends := []float64{8, 30, 8, 100, 8, 30, 8}, 2*relays
+	return Scenario{
+		Name: name, About: "small sends begin together, and fill the uplinks of slow relays of which half are outbound-only",
+		work: func(seed uint64) workload.Workload {
+			rng, w := rand.New(rand.NewPCG(seed, 0)), plain(seed, relays, 3)
+			w.DownOverUp = 4
+			for i := range w.Relays {
+				w.Relays[i].Mbit, w.Relays[i].OutboundOnly = uplinks[i%len(uplinks)], i%2 == 1
+			}
+			for i := range sends {
+				d := single(smallest*math.Pow(largest/smallest, math.Pow(rng.Float64(), skew)), workload.Line{Region: i % 3, Mbit: 20})
+				d.Sender.At = within * time.Duration(i) / time.Duration(sends)
+				w.Deliveries = append(w.Deliveries, d)
+			}
+			return w
+		},
+	}
 }
