@@ -28,6 +28,22 @@ func (p *peer) affords(bytes int) bool {
 	return bytes <= p.credit
 }
 
+// gotCredit notes a jam once many peers take no more pieces, since they can't pass on those that they have.
+func (s *Scheduler) gotCredit(p *peer, bytes int) {
+	if p.credit, s.stale = max(bytes, 0), s.stale || p.short || p.credit == untold; p.credit > 0 {
+		return
+	}
+	full := 0
+	for _, other := range s.peerList {
+		if other.credit == 0 {
+			full++
+		}
+	}
+	if full*tuning.JamPart >= len(s.peerList) {
+		s.jammedAt = s.now
+	}
+}
+
 // Putting returns the rows of a lot that have gone to a peer, at least in part, and still lack their
 // Ack or their Have. The two may come on different connections, and so in either order.
 func (s *Scheduler) Putting(name frame.Lot, id identity.ID) (rows delivery.RowSet) {

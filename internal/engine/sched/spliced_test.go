@@ -50,3 +50,13 @@ func TestAPieceThatASplicedPeerHasBegunIsFinishedWhenAnotherTurnsUp(t *testing.T
 		t.Errorf("it ended %v late, and spliced %.3f", over, spliced())
 	}
 }
+
+func TestPutsGoToSplicedPeersWhileManyOthersGiveNoCredit(t *testing.T) {
+	r, spliced := splicedRig(t, trial{bytes: 20e6, line: line(20), relayOf: unequal, push: true})
+	for _, s := range r.servers[:len(r.servers)/4] {
+		s.credit = 0
+	}
+	if over, _ := r.run(); over > 5*time.Second || spliced() < 0.1 {
+		t.Errorf("it ended %v late, and spliced %.3f", over, spliced())
+	}
+}
