@@ -84,8 +84,10 @@ func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64, rush time.Dur
 
 // BeyondReserve returns what is left of the monthly limit, beside the reserve for handing on the bytes held.
 func (t Terms) BeyondReserve(l *Ledger, held int64) int64 {
-	return t.Ceiling() - l.Month() - (held + held/4 + t.MonthlyLimit/100)
+	return t.Ceiling() - l.Month() - t.reserve(held)
 }
+
+func (t Terms) reserve(held int64) int64 { return held + held/4 + t.MonthlyLimit/100 }
 
 func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Status {
 	const unlimited = 1 << 62

@@ -152,7 +152,7 @@ func TestAReceiveKeepsTheDataWhileTheLastHolderRests(t *testing.T) {
 		id := c.Send("film", 1e6, "--to bob --expires 25s")
 		c.Destroy(c.Relays()[1:]...)
 		back := time.Now().Add(70 * time.Second).Truncate(time.Second)
-		c.Set(c.Relays()[0], console.Hours(70*time.Second, 2*time.Hour))
+		c.SetOldHours(c.Relays()[0], console.Hours(70*time.Second, 2*time.Hour))
 		arrives(c, c.Start("bob receive --out ./in --timeout 150s", id))
 		console.Equal(c, "whether the relay has kept its hours", time.Now().After(back), true)
 	})

@@ -185,7 +185,7 @@ func TestAReceiveWaitsForHoldersThatRest(t *testing.T) {
 		}
 		now := time.Now()
 		for _, relay := range later {
-			c.Set(relay, "--hours", now.Add(-time.Minute).Format(time.TimeOnly)+"-"+now.Add(2*time.Minute).Format(time.TimeOnly))
+			c.SetOldHours(relay, "--hours "+now.Add(-time.Minute).Format(time.TimeOnly)+"-"+now.Add(2*time.Minute).Format(time.TimeOnly))
 		}
 		time.Sleep(160 * time.Second)
 		giveNewDisks(c, first)

@@ -66,3 +66,43 @@ func distinctLots(relays []*cluster.Node) int {
 	}
 	return len(lots)
 }
+
+func TestNewTermsThatLeaveNoTimeOrTrafficLetARelayHandItsLotsOnOnce(t *testing.T) {
+	t.Parallel()
+	for name, terms := range map[string]func() string{
+		"a limit below the traffic": func() string { return "--monthly-limit 100MB" },
+		"hours that are not now":    func() string { return console.Hours(6*time.Hour, 16*time.Hour) },
+	} {
+		play := func(t *testing.T, then func(c console.Console, id string, holder *cluster.Node)) {
+			console.Play(t, cluster.Options{Relays: 1}, func(c console.Console) {
+				spendOfTheMonth(c)
+				then(c, c.Send("film", 5e6, "--to bob --copies 1"), c.Relays()[0])
+			})
+		}
+		rests := func(c console.Console) bool {
+			return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting: ")
+		}
+		t.Run(name, func(t *testing.T) {
+			play(t, func(c console.Console, id string, holder *cluster.Node) {
+				ct.Must(c.AddRelays(c.Context(), 1))(c)
+				c.Shut(holder)
+				c.Set(holder, terms())
+				c.Restart(holder) // a crash does not end the grace
+				c.Await("it rests", 10*time.Minute, func() bool { return rests(c) })
+				console.Equal(c, "the lots that were handed on", distinctLots(c.Relays()[1:]), distinctLots(c.Relays()))
+				c.Receives("bob", id, "film")
+			})
+		})
+		t.Run(name+", and nobody takes them", func(t *testing.T) {
+			play(t, func(c console.Console, _ string, holder *cluster.Node) {
+				c.Shut(holder)
+				c.Set(holder, terms())
+				time.Sleep(11 * time.Minute)
+				console.Equal(c, "whether it rests", rests(c), true)
+				c.Restart(holder)
+				time.Sleep(5 * time.Second)
+				console.Equal(c, "whether it rests after a restart", rests(c), true)
+			})
+		})
+	}
+}

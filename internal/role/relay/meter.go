@@ -45,6 +45,9 @@ var errSpent = errors.New("the relay has used up its monthly limit")
 type tally struct {
 	allowance.Ledger
 	wire.Carried
+	// Terms are those under which the relay last ran, without their zone. It is nil if they are not known.
+	Terms *allowance.Terms `json:"terms,omitempty"`
+	Grace allowance.Grace  `json:"grace,omitzero"` // from the last change of terms
 }
 
 // A meter counts a relay's traffic, stops it at the limit, and knows the time.
@@ -121,11 +124,12 @@ func (m *meter) lease(total, cost, ceiling int64) error {
 	if total <= m.leased.Load() {
 		return nil
 	}
-	m.update()
+	now := m.update()
 	month, leaseUpTo := m.tally.Month(), m.terms.Ceiling()
 	if time.Since(m.visited) < visitTime {
 		ceiling, leaseUpTo = m.visitUpTo, m.visitUpTo
 	}
+	ceiling, leaseUpTo = m.tally.Grace.Ceiling(ceiling, now), m.tally.Grace.Ceiling(leaseUpTo, now)
 	if m.closed || month-cost >= ceiling {
 		m.cost.Add(-cost)
 		return errSpent
@@ -254,12 +258,29 @@ func (m *meter) read() (tally, time.Time) {
 	return m.tally, now
 }
 
+// noteTerms saves the terms of this start. If they are new, a relay that holds so many bytes gets its [allowance.Grace].
+func (m *meter) noteTerms(held int64, others *roster.Roster) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	earlier, terms := m.tally.Terms, allowance.Terms{MonthlyLimit: m.terms.MonthlyLimit, Hours: m.terms.Hours}
+	if earlier != nil && *earlier == terms {
+		return
+	}
+	if now := m.update(); earlier != nil {
+		m.tally.Grace = terms.GraceAfter(*earlier, m.tally.Grace, &m.tally.Ledger, now, held, m.node.Relay.Rate(), terms.Rush(now, others))
+	}
+	m.tally.Terms = &terms
+	m.leased.Store(0)
+	_ = m.save(0) // a failure shows in trouble
+}
+
 // judge returns the relay's status under its limit and hours, given the bytes that it holds.
 func (m *meter) judge(held int64, others *roster.Roster) (allowance.Status, time.Time) {
 	cost := m.cost.Load()
 	tally, now := m.read()
 	m.reserveAt.Store(cost + m.terms.BeyondReserve(&tally.Ledger, held))
 	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate(), m.terms.Rush(now, others))
+	allowanceStatus = tally.Grace.Soften(allowanceStatus, m.terms, &tally.Ledger, now)
 	if m.trouble() != nil && m.settle() != nil { // a restart would forget what the relay spends, so it takes no new lots
 		allowanceStatus.Intake = 0
 	}

@@ -9,7 +9,8 @@ mkdir -p drive $R/store/lots && mount -t tmpfs none drive && mount --bind drive 
 start relay-0; relay .reachable || exit 2; head -c 1000000 /dev/urandom > f
 id=$(ask alice send f --to bob --copies 1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 start relay-1 # another open port
-stop relay-0; opens=$(($(date +%s) + 12))
+stop relay-0; rm $R/traffic.json # so that the hours are not new to it, and it rests at once
+opens=$(($(date +%s) + 12))
 $B relay set --dir $R --hours $(date -d @$opens +%T)-$(date -d @$((opens + 36000)) +%T) >/dev/null || exit 2
 start relay-0; relay '.resting != null and .resting != "" and .lots > 0' 8 && umount $R/store/lots || exit 2
 [ -z "$CONTROL" ] || mount --bind drive $R/store/lots

@@ -20,6 +20,14 @@ func Hours(from, until time.Duration) string {
 	return "--hours " + clock(from) + "-" + clock(until)
 }
 
+// SetOldHours is [Console.Set] for a relay that has always had those hours, and so gets no grace to hand its lots on.
+func (c Console) SetOldHours(relay *cluster.Node, hours string) {
+	c.Helper()
+	c.Shut(relay)
+	ct.Check(c, os.Remove(filepath.Join(relay.Dir, "traffic.json")))
+	c.Set(relay, hours)
+}
+
 // Relay returns what `baton relay status` tells a relay's volunteer.
 func (c Console) Relay(name string) wire.RelayStatus {
 	c.Helper()
