@@ -23,10 +23,10 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | C6 | [`doctor` and `/healthz` passed a gateway that no browser could use](gateway-passes-without-browsers.md) | mended, except that `/healthz` does not see a reverse proxy that is down | behind a router without NAT loopback, `doctor` fails a sound gateway that takes only browsers |
 | D3 | [A bucket's errors were repeated for ever, or were fatal though they pass](bucket-errors-in-the-wrong-class.md) | mended, except that a rerun can still take a killed run's late write for another program's, once | a source of keys that fails for over five minutes now ends a transfer with 75 |
 | E1 and part of D4 | [A card went twice, stayed held, or lost its place](card-sent-twice-or-held-for-good.md) | mended. A card in line can still lose its place to the first try of a new card, and a correction at each try | a held card is scanned every five minutes. A card that is renamed during its upload starts anew |
-| new | [A recipient's heal waits for relays that "do not answer", though all are up](heal-waits-for-holders-that-answer.md) | open | none |
+| new | [A recipient's heal waits for relays that "do not answer", though all are up](heal-waits-for-holders-that-answer.md) | mended | none |
 | new | [A guest who joins a renamed network makes links that nobody can open](joined-guest-makes-dead-links.md) | mended | none |
 | new | [A hook that is stuck on the last event is never reported to the other hooks](stuck-ingest-is-never-reported.md) | open | none |
-| new | [A new monthly limit or new hours make a relay rest at once, with no handing on and no warning](new-limit-rests-with-the-only-copy.md) | open | none |
+| new | [A new monthly limit or new hours make a relay rest at once, with no handing on and no warning](new-limit-rests-with-the-only-copy.md) | mended, but for a change of time zone alone, or one made with the upgrade | once after a change, a relay may work outside its new hours or beyond its new limit. `traffic.json` has two more fields |
 | new | [A refused `join` leaves a key that blocks `key restore`](refused-join-blocks-the-restore.md) | open | none |
 | new | [A run with other `--mail-events` uses up a mail's events](mail-for-other-events-uses-up-overdue.md) | open | none |
 | new | [After one slip in a rescue's draft, the tools' advice keeps the network down for good](instead-can-never-rescue.md) | open | none |

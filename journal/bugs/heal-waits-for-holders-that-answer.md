@@ -1,8 +1,8 @@
 # A recipient's heal waits for relays that "do not answer", though all are up
 - Rows: none (found after bb3da490)
 - Scripts: heal-waits-for-holders-that-answer
-- Tests: none
-- State: open
+- Tests: TestARecipientIsToldToAskTheSenderIfEveryLotIsDamaged
+- State: mended
 - Cost: none
 
 A model found it as a tester, and this is its note.
@@ -13,7 +13,9 @@ A model found it as a tester, and this is its note.
 
 **Steps.** The script beside this. Shown on 3 relays, and on 5 with 2 outbound-only. CONTROL=1 spares four lots, and heal exits 0.
 
-**Cause (by reading).** A holder whose lots are all withdrawn refuses its audit and counts as silent, so the verdict is `Unknown`. `stock.unlessSilent` (internal/role/heal/stock.go) turns the final error into `fault.Later`.
+**Cause.** The tester guessed that a holder whose lots are all withdrawn counts as silent. A trace showed that all answer. The verdict was `Unknown` because the record nodes were in their first minute, when a roster may lack relays, and the script's 45 s ended within it. So the wait was right and would have ended, but `stock.unlessSilent` gave one reason for all three causes of that verdict.
+
+**Fix.** It names the cause: silent relays, record nodes that may not know all relays, or damaged parts that may yet be mended. The script demanded an exit within that minute, which would be a guess. It now fails if relays are blamed, or if `heal` has not ended with 0 or 1 after the minute.
 
 **Last release.** It has it too (run).
 

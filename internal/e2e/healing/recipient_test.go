@@ -183,3 +183,13 @@ func TestARecipientHealsChangesWhoseRecipeIsLost(t *testing.T) {
 		console.Equal(c, "whether carol has the change", c.Read("carol/film/b") == c.Read("film/b"), true)
 	})
 }
+
+func TestARecipientIsToldToAskTheSenderIfEveryLotIsDamaged(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		id := c.Send("film", 6e6, "--to bob,carol")
+		c.Do("carol receive --out ./carol", id)
+		c.Spoil(console.Lots(c.Relays()...), func(data []byte) { data[len(data)-20000]++ })
+		ct.Fails(c, c.Try("carol heal", id, "./carol/film --timeout 20s"), 75, "the record nodes may not know all relays yet") // in their first minute
+		ct.Fails(c, c.Try("carol heal", id, "./carol/film --timeout 90s"), 1, "ask its sender")
+	})
+}

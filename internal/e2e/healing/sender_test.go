@@ -5,14 +5,18 @@ import (
 	"crypto/rand"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"baton"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/lies/front"
 	"baton/internal/role/sender"
 )
 
@@ -239,6 +243,29 @@ func TestHealFindsDamageThatNoAuditHasMet(t *testing.T) {
 			c.Fatalf("30 lots are damaged in every copy, and it says %+v", healed)
 		}
 		c.Receives("bob", id, "film")
+	})
+}
+
+// The holders pass every census, and say nothing when they are asked to read.
+func TestHealDoesNotEndWhileALotsOnlyHoldersHaveNotReadIt(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: everyone}, func(c console.Console) {
+		id := c.Send("film", 1e6, "--to bob")
+		var silent atomic.Int32 // so many of the relays
+		ct.Front(c.T, c.Cluster, c.Relays(), func(node *cluster.Node, f *front.Front) {
+			front.Handle(f, wire.Reread, func(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.RereadReply, error) {
+				if slices.Index(c.Relays(), node) < int(silent.Load()) {
+					<-ctx.Done()
+				}
+				return front.Truth(ctx, f, wire.Reread, from, request)
+			})
+		})
+		silent.Store(3)
+		ct.Fails(c, c.Try("alice heal", id, "./film --timeout 5m"), 75, "have not finished checking")
+		healing := c.Start("alice heal", id, "./film")
+		time.Sleep(10 * time.Minute)
+		c.Runs(healing)
+		silent.Store(2) // the third has every lot
+		ct.Check(c, c.Finish(healing, 10*time.Minute).Err())
 	})
 }
 

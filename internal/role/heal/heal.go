@@ -64,7 +64,7 @@ type healing struct {
 	Options
 	makers  []*maker // the delivery's own, and then its lender's if it borrows; nil until the first census
 	placing *placing
-	reread  bool  // the holders have checked all their lots
+	read    readings
 	shown   int64 // the uploaded bytes when the total was last shown, or -1
 }
 
@@ -73,12 +73,12 @@ type healing struct {
 // trouble until ctx ends.
 func Run(ctx context.Context, opts Options) (result Result, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &healing{Options: opts, placing: newPlacing(opts.Options), shown: -1}
+	h := &healing{Options: opts, placing: newPlacing(opts.Options), read: readings{}, shown: -1}
 	defer h.placing.copying.Wait()
 	defer cancel()
 	pauses := wait.Backoff{First: tuning.SearchPause, Longest: tuning.Stall / 2}
 	for {
-		before, reread := h.placing.uploaded(), h.reread
+		before, reread := h.placing.uploaded(), h.read.finished()
 		done, err := h.round(ctx, &result)
 		result.Lots = h.placing.uploaded()
 		switch {
@@ -89,7 +89,7 @@ func Run(ctx context.Context, opts Options) (result Result, err error) {
 		case err != nil:
 			h.Progress.WaitOut(err)
 		}
-		if result.Lots > before || h.reread != reread {
+		if result.Lots > before || h.read.finished() > reread {
 			pauses.Reset()
 		} else if err := wait.Sleep(ctx, pauses.Next()); err != nil {
 			return result, err
@@ -125,10 +125,9 @@ func (h *healing) round(ctx context.Context, result *Result) (done bool, err err
 		return false, err
 	}
 	tasks, bytes := h.plan(stocks)
-	if len(tasks) == 0 && !h.reread && !h.UntilArrived {
-		h.reread = true
+	if len(tasks) == 0 && !h.UntilArrived && len(h.read.needed(stocks)) > 0 {
 		opts.Progress.Phase("the holders check all that they have", 0)
-		return false, reread(ctx, stocks, h.Progress)
+		return false, h.read.await(ctx, stocks, h.Progress)
 	}
 	if len(tasks) == 0 {
 		h.placing.copying.Wait()

@@ -120,13 +120,19 @@ func (s *stock) begun(lot int) []roster.Relay {
 	})
 }
 
-// unlessSilent returns err, which rests on the lack of some lots. While a relay that may have them is silent, it returns
-// a reason to wait instead.
+// unlessSilent returns err, which rests on the lack of some lots. While they may yet turn up, it returns the reason to
+// wait instead.
 func (s *stock) unlessSilent(err error) error {
-	if s.report.Verdict == custody.Unknown {
-		return fault.Later.Errorf("relays that may hold parts of delivery %s do not answer", s.Terms.Delivery.Short())
+	switch id := s.Terms.Delivery.Short(); {
+	case s.report.Verdict != custody.Unknown:
+		return err
+	case len(s.report.Evidence.Unsure) > 0:
+		return fault.Later.Errorf("relays that may hold parts of delivery %s do not answer", id)
+	case s.report.Evidence.Unsettled:
+		return fault.Later.Errorf("the record nodes may not know all relays yet, and others may hold parts of delivery %s", id)
+	default:
+		return fault.Later.Errorf("parts of delivery %s are damaged, and their holders may yet mend them", id)
 	}
-	return err
 }
 
 // fromHolders returns the first answer that a holder of lot gives.
