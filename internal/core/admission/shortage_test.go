@@ -22,6 +22,13 @@ func relaysOfSizes(volunteers int, sizes ...int64) (relays []roster.Relay) {
 	return relays
 }
 
+// inCopies returns the promise of so many copies of some bytes.
+func inCopies(bytes int64, copies int) admission.Promise {
+	p := admission.Promise{Bytes: bytes * int64(copies)}
+	copy(p.Layers[:], slices.Repeat([]int64{bytes}, copies))
+	return p
+}
+
 // All relays here say that they are full.
 func TestWhatAdmissionAllowsIsNoShortage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -29,8 +36,9 @@ func TestWhatAdmissionAllowsIsNoShortage(t *testing.T) {
 		r := roster.New(relaysOfSizes(rapid.IntRange(1, len(sizes)).Draw(t, "volunteers"), sizes...))
 		copies := rapid.IntRange(1, 8).Draw(t, "copies")
 		limit := admission.Measure(r, copies, 0, placement.MeanLife).Limit
-		room := admission.RoomOn(r, limit)
-		if admission.NoteShortage(r, limit).ShortOfRoom() || room.MissingWithoutLargest > 0 && len(r.Volunteers().Keys) > copies {
+		promise := inCopies(limit/int64(copies), copies)
+		room := admission.RoomOn(r, promise)
+		if admission.NoteShortage(r, promise).ShortOfRoom() || room.MissingWithoutLargest > 0 && len(r.Volunteers().Keys) > copies {
 			t.Fatalf("%+v", room)
 		}
 	})
@@ -44,10 +52,10 @@ func TestMissingRoomIsNotHiddenByABoastOrADrain(t *testing.T) {
 	relays := relaysOfSizes(99, sizes...)
 	relays[1].Capacity, relays[2].Draining = 1e12, true
 	r := roster.New(relays)
-	if room := admission.RoomOn(r, 1000); room != (admission.Room{Promised: 1000, Space: 990, Missing: 10, MissingWithoutLargest: 30}) {
+	if room := admission.RoomOn(r, inCopies(1000, 1)); room != (admission.Room{Promised: 1000, Space: 990, Missing: 10, MissingWithoutLargest: 30}) {
 		t.Errorf("%+v", room)
 	}
-	if short := admission.NoteShortage(r, 1000); !short.Within(roster.Filter{Volunteers: []string{"5"}}).ShortOfRoom() || admission.NoteShortage(short, 990).ShortOfRoom() {
+	if short := admission.NoteShortage(r, inCopies(1000, 1)); !short.Within(roster.Filter{Volunteers: []string{"5"}}).ShortOfRoom() || admission.NoteShortage(short, inCopies(990, 1)).ShortOfRoom() {
 		t.Error("the roster does not follow the shortage")
 	}
 }
@@ -56,7 +64,7 @@ func TestAShortageLeavesMostOfTheDisksUsedAndATenthFree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const space = 40e9
 		promised := rapid.Int64Range(space+1, 2*space).Draw(t, "promised")
-		shortage := admission.NoteShortage(roster.New(relaysOfSizes(4, 10e9, 10e9, 10e9, 10e9)), promised).Shortage()
+		shortage := admission.NoteShortage(roster.New(relaysOfSizes(4, 10e9, 10e9, 10e9, 10e9)), admission.Promise{Bytes: promised}).Shortage()
 		copies, lots := 0, 10*int(roster.Severe)
 		for lot := range lots {
 			if copies += 3; shortage.Hits(lot) {
@@ -95,8 +103,40 @@ func TestTheEndsOfDisksAreNoShortageWhileAllLotsFit(t *testing.T) {
 		for i := range disks {
 			disks[i] += rapid.Int64Range(0, 3e6).Draw(t, "end")
 		}
-		if taken := gate.PromisedOn(roster.New(relays(disks...))); taken != gate.Promised() {
+		if taken := gate.PromisedOn(roster.New(relays(disks...))).Bytes; taken != gate.Promised() {
 			t.Fatalf("%d bytes are said to take %d", gate.Promised(), taken)
 		}
 	})
+}
+
+// Lots of one byte go to the emptiest volunteers, those with most copies first, which places as many as can be placed.
+func TestMissingRoomIsWhatNoPlacementCanHold(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		free := rapid.SliceOfN(rapid.OneOf(rapid.Int64Range(1, 12), rapid.Int64Range(1, 300)), 1, 20).Draw(t, "disks")
+		lots := rapid.SliceOfN(rapid.IntRange(1, min(len(free), 5)), 1, 40).Draw(t, "copies")
+		r := roster.New(relaysOfSizes(len(free), free...))
+		var promise admission.Promise
+		var homeless int64
+		for _, copies := range slices.Backward(slices.Sorted(slices.Values(lots))) {
+			slices.Sort(free)
+			for layer := range copies {
+				promise.Bytes++
+				promise.Layers[layer]++
+				if disk := &free[len(free)-1-layer]; *disk > 0 {
+					*disk--
+				} else {
+					homeless++
+				}
+			}
+		}
+		if room := admission.RoomOn(r, promise); room.Missing != homeless {
+			t.Fatalf("%d copies find no place, and the room is %+v", homeless, room)
+		}
+	})
+}
+
+func TestTooFewVolunteersAreNoShortageOfRoom(t *testing.T) {
+	if room := admission.RoomOn(roster.New(relaysOfSizes(2, 100, 100)), inCopies(10, 3)); room.MissingWithoutLargest > 0 {
+		t.Errorf("%+v", room)
+	}
 }

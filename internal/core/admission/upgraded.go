@@ -45,8 +45,8 @@ func (g *Gate) OnOldRelays(r *roster.Roster, format delivery.Format) (stored int
 
 // RoomIn is [RoomOn] in a network whose new deliveries have a format. Relays that don't know it give no room beyond
 // onOld, which is the bytes that they hold.
-func RoomIn(format delivery.Format, r *roster.Roster, promised, onOld int64) Room {
-	room, able := RoomOn(r, promised), RoomOn(r.Taking(format), promised-onOld)
+func RoomIn(format delivery.Format, r *roster.Roster, p Promise, onOld int64) Room {
+	room, able := RoomOn(r, p), RoomOn(r.Taking(format), Promise{Bytes: p.Bytes - onOld})
 	room.Missing, room.MissingWithoutLargest = max(room.Missing, able.Missing), max(room.MissingWithoutLargest, able.MissingWithoutLargest)
 	return room
 }

@@ -61,7 +61,7 @@ func TestOldRelaysHideNoMissingRoom(t *testing.T) {
 		o := offer(1, 8e8)
 		o.Format = format
 		g := gateWith(o)
-		if room := admission.RoomIn(delivery.Format3, r, g.Stored(), g.OnOldRelays(r, delivery.Format3)); room.Missing > 0 != missing {
+		if room := admission.RoomIn(delivery.Format3, r, admission.Promise{Bytes: g.Stored()}, g.OnOldRelays(r, delivery.Format3)); room.Missing > 0 != missing {
 			t.Errorf("two upgraded relays of eight, and a delivery of format %d: %+v", format, room)
 		}
 	}

@@ -95,6 +95,7 @@ type WatchReply struct {
 	Backlog  Backlog                 // of all relays in the view
 	Unknown  int                     `cbor:",omitempty"` // deliveries in custody that may be lost, since holders are silent
 	Promised int64                   `cbor:",omitempty"` // the bytes that handed-off deliveries take on relays
+	Layers   codec.List[int64]       `cbor:",omitempty"` // of Promised, without the zeros at the end; see admission.Promise
 	Checked  *custody.Overview       `cbor:",omitempty"` // the evidence for the node's verdicts
 	Gateways *signed.Message         `cbor:",omitempty"` // a network.GatewayList, for all but relays
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about

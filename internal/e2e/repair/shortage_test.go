@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 )
 
 // copiesOn returns how many of the relays have each lot of a delivery.
@@ -66,5 +68,20 @@ func TestASenderHealsADeliveryOnANetworkThatIsShortOfRoom(t *testing.T) {
 		healing.Go(func() { _, _ = c.User("alice").Send(ctx, path, "bob") }) // it goes on waiting for room for third copies
 		ct.Eventually(t, 20*time.Minute, func() error { return ct.Want("the lots that have a copy", len(copiesOn(relays[8:], id)), lots) })
 		ct.Receive(t, c.User("bob"), id, manifest)
+	})
+}
+
+// Neither of the large disks can hold a lot twice.
+func TestLargeDisksDoNotHideThatThirdCopiesHaveNoRoom(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Capacity: 100e6}, func(c console.Console) {
+		c.Send("film", 6e6, "--to bob")
+		used := c.Relay("relay-0").Used
+		for capacity, short := range ct.InOrder(map[int64]bool{used + used/100: false, used / 3: true}) {
+			c.Set(c.Relays()[0], fmt.Sprintf("--capacity %dB", capacity))
+			time.Sleep(time.Minute)
+			if room := roomOf(c.T, c.Cluster); (room.Missing > used/2) != short || room.Missing > used || !short && room.Missing > 0 {
+				c.Errorf("a copy takes %d, the third disk has %d, and the room is %+v", used, capacity, room)
+			}
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/admission"
 	"baton/internal/core/custody"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
@@ -35,7 +36,7 @@ type Survey struct {
 	Nodes       []Answer          // in the order of the network's file
 	Backlog     wire.Backlog      // the median of the answers
 	Unknown     int               // likewise, of the deliveries that may be lost, since holders are silent
-	Promised    int64             // likewise, of the bytes that handed-off deliveries take on relays
+	Promised    admission.Promise // likewise, of what handed-off deliveries take on relays
 	Checked     *custody.Overview // likewise; nil if too few nodes say what their verdicts rest on
 	ClockOffset time.Duration     // of this machine from most record nodes; see [ClockWarning]
 	Time        Reading           // of most record nodes

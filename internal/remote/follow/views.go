@@ -26,7 +26,7 @@ type nodeView struct {
 	fresh    bool // the node answered its last call
 	settled  bool
 	clock    Reading
-	promised int64 // see [wire.WatchReply]
+	promised admission.Promise
 
 	// changed has the relays named in deltas since the last merge, or is nil if the whole view must be merged.
 	// counted is the node's status at that merge.
@@ -42,8 +42,10 @@ const mostChanged = 4096
 // take applies the reply to a request that named from. It reports whether a
 // merge could now come out differently.
 func (s *nodeView) take(from roster.Cursor, reply wire.WatchReply) (changed bool, err error) {
-	changed = !s.fresh || s.settled != reply.Settled || s.promised != reply.Promised
-	s.promised = reply.Promised
+	promised := admission.Promise{Bytes: reply.Promised}
+	copy(promised.Layers[:], reply.Layers)
+	changed = !s.fresh || s.settled != reply.Settled || s.promised != promised
+	s.promised = promised
 	s.fresh, s.settled, s.clock = true, reply.Settled, heardNow(time.Unix(reply.Time, 0))
 	overtaken := s.at != from && (s.at.Epoch != reply.At.Epoch || s.at.Version >= reply.At.Version)
 	if overtaken {
@@ -67,7 +69,7 @@ type views struct {
 	net      *network.Network
 	sources  []*nodeView
 	merged   *roster.Roster
-	promised int64 // the median, when enough nodes last answered
+	promised admission.Promise // the medians, when enough nodes last answered
 }
 
 func (v *views) opinions() []roster.Opinion {
@@ -96,16 +98,25 @@ func (v *views) merge() {
 	} else {
 		v.merged = roster.Remerge(v.merged, v.opinions(), v.net.Faulty, changed)
 	}
-	var promises []int64
-	for _, s := range v.sources {
-		if s.fresh {
-			promises = append(promises, max(s.promised, 0))
+	if v.enough() {
+		v.promised.Bytes = v.median(func(p *admission.Promise) int64 { return p.Bytes })
+		for i := range v.promised.Layers {
+			v.promised.Layers[i] = v.median(func(p *admission.Promise) int64 { return p.Layers[i] })
 		}
 	}
-	if slices.Sort(promises); v.enough() {
-		v.promised = promises[len(promises)/2]
-	}
 	v.merged = admission.NoteShortage(v.merged, v.promised)
+}
+
+// median returns the median of one figure of the fresh nodes' promises.
+func (v *views) median(figure func(*admission.Promise) int64) int64 {
+	var figures []int64
+	for _, s := range v.sources {
+		if s.fresh {
+			figures = append(figures, max(figure(&s.promised), 0))
+		}
+	}
+	slices.Sort(figures)
+	return figures[len(figures)/2]
 }
 
 // clock returns the median of the record nodes' clocks.

@@ -1,9 +1,12 @@
 package recordnode
 
-import "baton/internal/core/roster"
+import (
+	"baton/internal/core/admission"
+	"baton/internal/core/roster"
+)
 
-// promised returns the bytes that handed-off deliveries take on those relays.
-func (n *node) promised(relays *roster.Roster) int64 {
+// promised returns what handed-off deliveries take on those relays.
+func (n *node) promised(relays *roster.Roster) admission.Promise {
 	n.live.mu.Lock()
 	defer n.live.mu.Unlock()
 	return n.live.gate.PromisedOn(relays)

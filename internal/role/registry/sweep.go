@@ -16,7 +16,10 @@ const sweepEvery = 500 * time.Millisecond
 func (s *Service) sweepLoop(ctx context.Context) {
 	for pause := sweepEvery; wait.Sleep(ctx, pause) == nil; pause = s.sweep(pause) {
 		if s.config.Promised != nil {
-			s.promised.Store(s.config.Promised(s.Roster()))
+			promised := s.config.Promised(s.Roster())
+			s.mu.Lock()
+			s.promised = promised
+			s.mu.Unlock()
 		}
 		if s.config.OnOldRelays != nil {
 			s.onOldRelays.Store(s.config.OnOldRelays(s.Roster()))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/admission"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -99,7 +100,7 @@ func startRig(t *testing.T, scale int, recordAddr string, newAddr func() string)
 	r.Network.Timers.RelayDown = time.Hour // a starved test process is no outage
 	node := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: r.RecordKey, Network: r.Network, Listen: listener.Addr().String()}
 	check(t, nodedir.Init(node))
-	promised := func(*roster.Roster) int64 { return r.promised.Load() }
+	promised := func(*roster.Roster) admission.Promise { return admission.Promise{Bytes: r.promised.Load()} }
 	r.registry = registry.New(registry.Config{Node: node, Client: r.client(r.RecordKey), Log: quiet, Members: everyone{}, Promised: promised})
 	mux := http.NewServeMux()
 	r.registry.Mount(mux)
