@@ -44,6 +44,26 @@ func TestMakingWayLeavesTwoCopiesAndKWhileThereIsRoom(t *testing.T) {
 	}
 }
 
+// Any one of them may be the only holder of the lot that needs the room.
+func TestTwoOfALotsThreeHoldersMayMakeWay(t *testing.T) {
+	for _, regions := range []string{"abc", "aaa", "aab", "aba", "baa"} {
+		m, may := newTrimming(3, 3, -1).makingWay(true), 0
+		var holders []Witness
+		for i := range m.relays {
+			m.relays[i].Region = regions[i:][:1]
+			holders = append(holders, Witness{Relay: &m.relays[i], Placed: true})
+		}
+		for i, own := range holders {
+			if m.rosters[0].MakesWay(0, own, slices.Delete(slices.Clone(holders), i, i+1)) != nil {
+				may++
+			}
+		}
+		if may < 2 {
+			t.Errorf("in the regions %s, %d may make way", regions, may)
+		}
+	}
+}
+
 // A crowding is a model of one stripe, of which any one lot may be lost. Volunteers 0 and 1 are liars: they store
 // nothing, pass every check by fetching on demand, and tell each asker what they like. Each lot has a copy on an
 // honest volunteer, which finds both liars before itself, and may at any time withdraw its copy, ask another honest

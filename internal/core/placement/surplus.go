@@ -64,19 +64,19 @@ func (c *Counter) Before(lot int, w, other Witness) bool {
 // That alone is no licence to delete. The relay has them prove the lot, withdraws its copy, and
 // has them prove it again before it deletes, since a holder can lose its placement and so its place.
 func (c *Counter) Surplus(lot int, own Witness, others []Witness) []Witness {
-	return c.outranked(lot, c.Copies, own, others)
+	before := slices.DeleteFunc(slices.Clone(others), func(w Witness) bool { return !own.Sheds && !c.Before(lot, w, own) })
+	return c.standIns(lot, c.Copies, own, before)
 }
 
-// outranked is [Counter.Surplus] with so many copies for k.
-func (c *Counter) outranked(lot, copies int, own Witness, others []Witness) (enough []Witness) {
+// standIns is [Counter.Surplus] with so many copies for k, in any order.
+func (c *Counter) standIns(lot, copies int, own Witness, others []Witness) (enough []Witness) {
 	if c.Unplaced || len(others) < copies {
 		return nil
 	}
 	alone := ^own.Relay.Away // the hours in which only own works
 	for _, reachable := range []bool{true, false} {
 		for _, w := range others {
-			before := own.Sheds || c.Before(lot, w, own)
-			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || !c.Holders.Allows(w.Relay) ||
+			if w.Relay.Reachable() != reachable || !w.Relay.Counts() || !c.Holders.Allows(w.Relay) ||
 				w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer && !own.Sheds ||
 				slices.ContainsFunc(enough, func(e Witness) bool { return e.Relay.Volunteer == w.Relay.Volunteer }) ||
 				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
