@@ -9,7 +9,7 @@ Rows are those of the list of known bugs at that commit. The [README](../../READ
 | Rows | Cause | State | Cost |
 |---|---|---|---|
 | A2 | [Full networks of 8 to 200 relays lost deliveries under the promised churn](churn-loses-among-few.md) | mended from 16 volunteers on, except where the floor for four steady servers decides | 16 volunteers admit an eighth of what they did, 64 under half, and 200 a tenth less. From 16 to 63 volunteers a package of 1 GB or more has a tenth more parity |
-| A4 and parts of A13 | [A shortage withheld, kept and deleted the wrong third copies](shortage-and-third-copies.md) | mended in part. Unequal disks, regions and uplinks still hide a shortage | among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later |
+| A4 and parts of A13 | [A shortage withheld, kept and deleted the wrong third copies](shortage-and-third-copies.md) | mended in part. Regions and uplinks still hide a shortage | among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later. A roster's answer has one more field |
 | A7 | [An ETag that outlasts an edit lost the edit, and gave wrong receipts](etag-outlasts-an-edit.md) | mended, except for an edit that keeps the ETag and the size within two seconds of the last write | one more request for each object that is replaced or has parts, and a second line of notes for each object. What bb3da490 noted is read once more, and so is an object whose join a stop has interrupted |
 | A14 | [An update replaced an edited file of which the home had no checksum](edit-replaced-without-a-checksum.md) | mended, except where the times show nothing | a touched file needs `baton check` first, if the home has no checksums |
 | B1 | [`autosend` sent what a person had kept back](card-sent-against-a-persons-will.md) | mended, but for a card that is copied and changed, and a next job that is mostly the last one's files | a consent for each late file of a card that a person has cancelled or corrected, and for a card whose recipients or patterns the command has lost |

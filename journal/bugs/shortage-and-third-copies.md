@@ -1,9 +1,9 @@
 # A shortage withheld, kept and deleted the wrong third copies
 - Rows: A4 and parts of A13 of the list at bb3da490
 - Scripts: unequal-disks-hide-a-shortage, exact-room-leaves-a-lot-one-copy
-- Tests: TestAShortageLeavesNoStripeToTwoVolunteers, TestARelayChecksThatALotIsExposed, TestAShortageStaysAfterANightOrWhileTheNetworkShrinks, TestATrialOrderIsAnsweredAndNotTaken
-- State: mended in part. Unequal disks, regions and uplinks still hide a shortage
-- Cost: among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later
+- Tests: TestAShortageLeavesNoStripeToTwoVolunteers, TestARelayChecksThatALotIsExposed, TestAShortageStaysAfterANightOrWhileTheNetworkShrinks, TestATrialOrderIsAnsweredAndNotTaken, TestMissingRoomIsWhatNoPlacementCanHold, TestLargeDisksDoNotHideThatThirdCopiesHaveNoRoom, TestTwoOfALotsThreeHoldersMayMakeWay
+- State: mended in part. Regions and uplinks still hide a shortage
+- Cost: among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later. A roster's answer has one more field
 
 Models found these by reading.
 
@@ -16,4 +16,22 @@ Models found these by reading.
 
 **Not taken.** A wait of 30 minutes for every shortage [widens the margin](../shrinking-network.md#what-stops-it-at-18-copies), but deletes in a night's outage. Counting lots with one copy or none as exposed would give third copies the room that those lots need.
 
-**Left open.** Room should count each volunteer for at most one copy of everything. Followers know only the sum of all copies, so that needs a further figure from the record nodes. Counting the idle part of a large disk as promised needs none, but would show the operator a promise many times the true one. Capping alone is wrong too: with fewer volunteers than copies it reports a shortage on empty disks, so the demand must be capped at one copy for each volunteer.
+## Unequal disks
+
+Room was the sum of the disks, though a volunteer holds a lot only once. Record nodes now also say what all first copies take, all second copies, and so on. The j largest volunteers can take at most the first j of those layers, so the others must hold the rest. A property test shows that the worst j gives exactly the copies that no placement can hold. Layers beyond the number of volunteers are left out, or two empty disks would be short of room for three copies. The layers are a lower bound, so that a disk which just holds one copy raises no alarm. Programs of bb3da490 ignore the field, or send none.
+
+| Not taken | Why |
+|---|---|
+| Count the idle part of large disks as promised | The operator would see a promise many times the true one |
+| Send the idle bytes | They depend on the roster. When a large disk left, followers would see a false shortage until the next answer |
+| Send only the size of one copy of everything | A large delivery in one copy would hide the shortage of the others |
+
+## Exact room
+
+Only a lot's last-ranked holder could make way. It can't if it holds the needy lot itself, which is one chance in nine there. It also can't if the other two share a region and it does not, which is about two in nine. Together that fits the three failures in eight (reasoned).
+
+Now any holder may, so at least two of three can. The rank was not what kept two copies: a relay withdraws its copy before it checks the others, and the last to withdraw sees the rest. The search of concurrent trims still finds two copies in every state. Nor did the promise against liars rest on it, but on the count of the stripe. A waiver only for the needy lot's holder would have left the larger cause.
+
+## Left open
+
+A shortage within a restricted delivery's regions would need a promise for each restriction in every roster's answer. That list has no bound, and would show every member the senders' restrictions. A shortage of uplink takes no disk from second copies, which may use any that is free, and `network status` and `BatonMoreThanRepairCanKeep` report it. Whether withholding third copies would help then was not tried.
