@@ -24,4 +24,4 @@ A model found it as a tester, and this is its note.
 
 **Left.** A relay that has never run this release has no saved terms, so its first start counts as no change. Taking it for one would break the limit of every resting relay at the upgrade. The time zone is not saved.
 
-**Tests that changed.** Five tests gave a relay with lots new hours in order to make it rest at once. They now delete its `traffic.json` first, so that the hours are not new, and assert what they did before: `TestAReceiveKeepsTheDataWhileTheLastHolderRests`, `TestAReceiveWaitsForHoldersThatRest`, `TestARestingRelayDoesNotGiveWayToACopyOfItself`, and the scripts `disk-unmounted-when-a-rest-ends` and `shift-begins-without-lots-disk`.
+**Tests that changed.** Five tests gave a relay with lots new hours in order to make it rest at once. They now delete its `traffic.json` first, so that the hours are not new, and assert what they did before: `TestAReceiveKeepsTheDataWhileTheLastHolderRests`, `TestAReceiveWaitsForHoldersThatRest`, `TestARestingRelayDoesNotGiveWayToACopyOfItself`, and the scripts `disk-unmounted-when-a-rest-ends` and `shift-begins-without-lots-disk`. The fault runs do the same, so that their rests stay as sudden as they were.

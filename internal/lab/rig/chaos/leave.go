@@ -63,7 +63,9 @@ func (m *machine) set(ctx context.Context, flag, value string) error {
 // setHours gives the relay six hours a day, which end that long from now.
 func (m *machine) setHours(ctx context.Context, left time.Duration) (undo func() error) {
 	end := time.Now().Add(left)
-	m.restartAfter(func() error { return m.set(ctx, "--hours", end.Add(-6*time.Hour).Format("15:04-")+end.Format("15:04")) })
+	m.restartAfter(func() error { // without its tally the hours are not new to it, so it gets no grace to hand its lots on
+		return errors.Join(m.set(ctx, "--hours", end.Add(-6*time.Hour).Format("15:04-")+end.Format("15:04")), os.RemoveAll(filepath.Join(m.dir, "traffic.json")))
+	})
 	return func() error { return m.set(ctx, "--hours", "all") }
 }
 
