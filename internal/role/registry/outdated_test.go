@@ -22,7 +22,7 @@ func gaugesOf(t *testing.T, format delivery.Format, old int) map[string]float64 
 	client := transport.NewClient(w.Nodes[0], new(transport.Line))
 	defer client.Close()
 	s := New(Config{Node: &nodedir.Node{Dir: t.TempDir(), StoreDir: t.TempDir(), Key: w.Nodes[0], Network: w.Net}, Client: client, Log: slog.New(slog.DiscardHandler)})
-	s.promised.Store(2.5e9)
+	s.promised.Bytes = 2.5e9
 	for i := range 2 + old {
 		relay := roster.Relay{ID: identity.ID{byte(i + 1)}, Volunteer: fmt.Sprint("v", i), Addr: fmt.Sprint("127.0.0.1:", 7000+i), RankKey: roster.RankKey{byte(i + 1)}, Capacity: 1e9, Free: 1e9, Uplink: 1e8}
 		if i >= 2 {
