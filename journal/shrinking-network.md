@@ -70,7 +70,7 @@ Withholding frees nothing in a network that shrinks slowly: its disks are full o
 
 - It has seen the shortage at every check for twelve hours, with the record nodes answering. A night's outage of ten hours deletes nothing.
 - It finds for itself that the named lot has at most one source, and would count on this relay.
-- Two volunteers whose copies rank before its own have just served the whole lot. (The rank was [dropped later](bugs/shortage-and-third-copies.md#exact-room).)
+- Two volunteers whose copies rank before its own have just served the whole lot.
 - Its copy has been off its record for ten minutes. After that, the stripe's holders have told it themselves what they have, and the stripe survives the loss of any k-1 volunteers without that copy.
 
 The search of concurrent trims has the new rule beside the old. It leaves two copies in every state, and k while there is room.

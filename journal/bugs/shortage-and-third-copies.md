@@ -1,7 +1,7 @@
 # A shortage withheld, kept and deleted the wrong third copies
 - Rows: A4 and parts of A13 of the list at bb3da490
 - Scripts: unequal-disks-hide-a-shortage, exact-room-leaves-a-lot-one-copy
-- Tests: TestAShortageLeavesNoStripeToTwoVolunteers, TestARelayChecksThatALotIsExposed, TestAShortageStaysAfterANightOrWhileTheNetworkShrinks, TestATrialOrderIsAnsweredAndNotTaken, TestMissingRoomIsWhatNoPlacementCanHold, TestLargeDisksDoNotHideThatThirdCopiesHaveNoRoom, TestTwoOfALotsThreeHoldersMayMakeWay
+- Tests: TestAShortageLeavesNoStripeToTwoVolunteers, TestARelayChecksThatALotIsExposed, TestAShortageStaysAfterANightOrWhileTheNetworkShrinks, TestATrialOrderIsAnsweredAndNotTaken, TestMissingRoomIsWhatNoPlacementCanHold, TestLargeDisksDoNotHideThatThirdCopiesHaveNoRoom, TestOneOfALotsThreeHoldersMayMakeWayInAnyRegions
 - State: mended in part. Regions and uplinks still hide a shortage
 - Cost: among very few volunteers, some third copies take room that second copies could use. An outage that deepens after its first hour can cost third copies, which are made again later. A roster's answer has one more field
 
@@ -30,7 +30,15 @@ Room was the sum of the disks, though a volunteer holds a lot only once. Record 
 
 Only a lot's last-ranked holder could make way. It can't if it holds the needy lot itself, which is one chance in nine there. It also can't if the other two share a region and it does not, which is about two in nine. Together that fits the three failures in eight (reasoned).
 
-Now any holder may, so at least two of three can. The rank was not what kept two copies: a relay withdraws its copy before it checks the others, and the last to withdraw sees the rest. The search of concurrent trims still finds two copies in every state. Nor did the promise against liars rest on it, but on the count of the stripe. A waiver only for the needy lot's holder would have left the larger cause.
+The first try let any holder make way (commit "Let any of a lot's three holders make way"). The search of concurrent trims still found two copies in every state, and two runs of the script at that room passed. But I was wrong that the rank did nothing against liars. Without it, two colluders get the honest copy of every lot that they share, and so use up a stripe's parity sooner. These are the runs of [making way](../shrinking-network.md#a-third-copy-makes-way) on seeds 8301 to 8304, with the room in copies at the first loss. Less is better.
+
+| Colluders | The last holder only | Any holder |
+|---|---|---|
+| None | 1.26 to 1.34 | 1.23 to 1.34, and one run with no loss |
+| 2 | 1.34 to 1.44 | 1.69 to 1.86 |
+| 10 | 2.04 to 2.32 | 2.35 to 2.53 |
+
+So the rank stays, with one exception: where the last holder must stay for its region, the second goes in its place. Exactly one of three may then go. The smaller cause is left, and the script stays open.
 
 ## Left open
 

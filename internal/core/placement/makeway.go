@@ -8,17 +8,22 @@ import (
 )
 
 // MakesWay returns two of others whose copies let own's make way for a lot that has one copy or none, or nil. They
-// are chosen as by [Counter.Surplus], but of any rank: a lot's last holder may have the needy lot itself, or be the only
-// one outside a region. While the network has room for all that it has promised, no copy makes way.
+// are chosen as by [Counter.Surplus], so two stay even when all ask at once. If the last of three holders must stay, as
+// the only one outside a region, the second goes in its place. While the network has room for all that it has promised, no copy makes way.
 //
 // That alone is no licence to delete. The shortage must have lasted, and the needy lot be real. The relay withdraws
-// its copy, reads the whole lot from both, and finds that the stripe [Counter.Outlasts] without that copy. If several
-// holders withdraw at once, the last of them finds too few others.
+// its copy, reads the whole lot from both, and finds that the stripe [Counter.Outlasts] without that copy.
 func (c *Counter) MakesWay(lot int, own Witness, others []Witness) []Witness {
 	if !c.roster.ShortOfRoom() || c.Copies <= LeastCopies || own.Sheds {
 		return nil
 	}
-	return c.standIns(lot, LeastCopies, own, others)
+	kept := c.ahead(lot, own, others)
+	if len(kept) == 1 && len(others) == LeastCopies { // own is the second of three
+		if last := others[1-slices.Index(others, kept[0])]; Spreads(last.Relay, []*roster.Relay{kept[0].Relay, own.Relay}) {
+			kept = append(kept, last)
+		}
+	}
+	return c.standIns(lot, LeastCopies, own, kept)
 }
 
 // Needs reports whether another lot's copy on relay may make way for lot, which only so many volunteers have proved.

@@ -44,8 +44,7 @@ func TestMakingWayLeavesTwoCopiesAndKWhileThereIsRoom(t *testing.T) {
 	}
 }
 
-// Any one of them may be the only holder of the lot that needs the room.
-func TestTwoOfALotsThreeHoldersMayMakeWay(t *testing.T) {
+func TestOneOfALotsThreeHoldersMayMakeWayInAnyRegions(t *testing.T) {
 	for _, regions := range []string{"abc", "aaa", "aab", "aba", "baa"} {
 		m, may := newTrimming(3, 3, -1).makingWay(true), 0
 		var holders []Witness
@@ -58,7 +57,7 @@ func TestTwoOfALotsThreeHoldersMayMakeWay(t *testing.T) {
 				may++
 			}
 		}
-		if may < 2 {
+		if may != 1 {
 			t.Errorf("in the regions %s, %d may make way", regions, may)
 		}
 	}

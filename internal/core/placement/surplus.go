@@ -64,8 +64,12 @@ func (c *Counter) Before(lot int, w, other Witness) bool {
 // That alone is no licence to delete. The relay has them prove the lot, withdraws its copy, and
 // has them prove it again before it deletes, since a holder can lose its placement and so its place.
 func (c *Counter) Surplus(lot int, own Witness, others []Witness) []Witness {
-	before := slices.DeleteFunc(slices.Clone(others), func(w Witness) bool { return !own.Sheds && !c.Before(lot, w, own) })
-	return c.standIns(lot, c.Copies, own, before)
+	return c.standIns(lot, c.Copies, own, c.ahead(lot, own, others))
+}
+
+// ahead returns those of others that come [Counter.Before] own.
+func (c *Counter) ahead(lot int, own Witness, others []Witness) []Witness {
+	return slices.DeleteFunc(slices.Clone(others), func(w Witness) bool { return !own.Sheds && !c.Before(lot, w, own) })
 }
 
 // standIns is [Counter.Surplus] with so many copies for k, in any order.
