@@ -80,7 +80,6 @@ func TestARestingRelayDoesNotGiveWayToACopyOfItself(t *testing.T) {
 		original := c.Relays()[0]
 		c.Do("relay-0 relay backup --dir $relay-0 --out ./backup")
 		id := c.Send("film", 1e5, "--to bob --copies 1")
-		c.Shut(original)
 		c.SetOldHours(original, console.Hours(100*time.Second, 10*time.Hour))
 		c.Await("it rests", 30*time.Second, func() bool { return c.Relay("relay-0").Resting != "" })
 		time.Sleep(5 * time.Second)
