@@ -30,7 +30,7 @@ Room was the sum of the disks, though a volunteer holds a lot only once. Record 
 
 Only a lot's last-ranked holder could make way. It can't if it holds the needy lot itself, which is one chance in nine there. It also can't if the other two share a region and it does not, which is about two in nine. Together that fits the three failures in eight (reasoned).
 
-The first try let any holder make way (commit "Let any of a lot's three holders make way"). The search of concurrent trims still found two copies in every state, and two runs of the script at that room passed. But I was wrong that the rank did nothing against liars. Without it, two colluders get the honest copy of every lot that they share, and so use up a stripe's parity sooner. These are the runs of [making way](../shrinking-network.md#a-third-copy-makes-way) on seeds 8301 to 8304, with the room in copies at the first loss. Less is better.
+The first try let any holder make way (commit "Let any of a lot's three holders make way"). The search of concurrent trims still found two copies in every state, and two shortened runs of the script passed. One full run, on a starved core, left a lot one copy with room for 2.8, which was not traced. But I was wrong that the rank did nothing against liars. Without it, two colluders get the honest copy of every lot that they share, and so use up a stripe's parity sooner. These are the runs of [making way](../shrinking-network.md#a-third-copy-makes-way) on seeds 8301 to 8304, with the room in copies at the first loss. Less is better.
 
 | Colluders | The last holder only | Any holder |
 |---|---|---|
@@ -38,7 +38,7 @@ The first try let any holder make way (commit "Let any of a lot's three holders 
 | 2 | 1.34 to 1.44 | 1.69 to 1.86 |
 | 10 | 2.04 to 2.32 | 2.35 to 2.53 |
 
-So the rank stays, with one exception: where the last holder must stay for its region, the second goes in its place. Exactly one of three may then go. The smaller cause is left, and the script stays open.
+So the rank stays, with one exception: where the last holder must stay for its region, the second goes in its place. Exactly one of three may then go. With two colluders the first loss came at 1.30 to 1.51 copies, after 66, 89, 92 and 84 hours, against 66, 87, 91 and 84 before. The smaller cause is left, and the script stays open. Too few real runs were made to measure how much rarer it is.
 
 ## Left open
 
