@@ -11,8 +11,6 @@ import (
 
 	"baton"
 	"baton/internal/core/delivery"
-	"baton/internal/core/identity"
-	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
@@ -252,11 +250,10 @@ func TestHealDoesNotEndWhileALotsOnlyHoldersHaveNotReadIt(t *testing.T) {
 		id := c.Send("film", 1e6, "--to bob")
 		var silent atomic.Int32 // so many of the relays
 		ct.Front(c.T, c.Cluster, c.Relays(), func(node *cluster.Node, f *front.Front) {
-			front.Handle(f, wire.Reread, func(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.RereadReply, error) {
+			f.BeforeReread(func(ctx context.Context) {
 				if slices.Index(c.Relays(), node) < int(silent.Load()) {
 					<-ctx.Done()
 				}
-				return front.Truth(ctx, f, wire.Reread, from, request)
 			})
 		})
 		silent.Store(3)

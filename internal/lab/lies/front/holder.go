@@ -89,3 +89,11 @@ func (f *Front) OnOrder(take func(from identity.ID, grant statement.Grant, lots 
 		return wire.RepairReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
 	})
 }
+
+// BeforeReread calls see before it passes on a healer's request that the holder read all its lots.
+func (f *Front) BeforeReread(see func(context.Context)) {
+	Handle(f, wire.Reread, func(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.RereadReply, error) {
+		see(ctx)
+		return Truth(ctx, f, wire.Reread, from, request)
+	})
+}
