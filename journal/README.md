@@ -118,6 +118,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [engine-tail](engine-tail.md): where the slowest senders' seconds go.
 - [real-costs](real-costs.md): what real processes pay beyond the model, and what slow and fast senders still lose.
 - [parity-by-relays](parity-by-relays.md): relays build the parity, and the sender only signs it.
+- [further-bytes](further-bytes.md): what a sender uploads beyond its package, and why a restarted relay keeps its rows.
 - [overload](overload.md): what happens at three times the load that relays can carry.
 - [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
