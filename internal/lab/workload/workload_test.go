@@ -51,7 +51,7 @@ func TestEveryClassIsThereAndThePeakIsHigh(t *testing.T) {
 // Figures of different builds compare only while this holds.
 func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 	first, homes, fleet, lasting, slow, rush := sha256.New(), sha256.New(), sha256.New(), sha256.New(), sha256.New(), sha256.New()
-	busy, job, crush := sha256.New(), sha256.New(), sha256.New()
+	busy, job, crush, fast := sha256.New(), sha256.New(), sha256.New(), sha256.New()
 	for _, name := range Names() {
 		w, hash := named(t, name, 1), first
 		switch {
@@ -69,6 +69,8 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			hash = job
 		case strings.HasPrefix(name, "crush"):
 			hash = crush
+		case name == tenGigabitName:
+			hash = fast
 		case w.TimeScale != 0:
 			hash = lasting
 			fmt.Fprint(hash, w.TimeScale, w.DownOverUp)
@@ -80,6 +82,9 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 	}
 	if got, want := fmt.Sprintf("%x %x %x %x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8], slow.Sum(nil)[:8], rush.Sum(nil)[:8], busy.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f f6d552cad3fc14fb 203e81626416b42d 4bbc6ff368f68897"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
+	}
+	if got, want := fmt.Sprintf("%x", fast.Sum(nil)[:8]), "31dc14fed609a4bb"; got != want {
+		t.Errorf("%s hashes to %s, not %s", tenGigabitName, got, want)
 	}
 	if got, want := fmt.Sprintf("%x", job.Sum(nil)[:8]), "84154746fb0027eb"; got != want {
 		t.Errorf("the main jobs hash to %s, not %s", got, want)
