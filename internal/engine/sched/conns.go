@@ -23,15 +23,14 @@ func (s *Scheduler) maxConns() int {
 	return min(s.config.MaxConns, cmp.Or(s.wayConns, s.config.MaxConns))
 }
 
-// makeFurtherRoom reports whether another flow to p is within [Config.FurtherFlows], if need be in place of an
-// idle flow.
+// makeFurtherRoom reports whether another flow to p is within [Config.FurtherFlows]. Only a peer's first few may
+// take the place of an idle flow. Otherwise the peer that has the work of the moment would gather dozens, and the
+// others would take them back, at a handshake each time.
 func (s *Scheduler) makeFurtherRoom(p *peer) bool {
 	if most := s.config.FurtherFlows; most == 0 || len(p.flows) == 0 || len(s.flows)-s.connected < most {
 		return true
 	}
-	return s.closeIdle(func(f *flow) bool {
-		return len(f.peer.flows) > 1 && (len(p.flows) < tuning.LeastFlows/2 || s.isDueTo(f, p))
-	})
+	return len(p.flows) < tuning.LeastFlows/2 && s.closeIdle(func(f *flow) bool { return len(f.peer.flows) > 1 })
 }
 
 // isDueTo reports whether the idle flow f should give way to one for p.
