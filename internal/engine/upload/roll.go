@@ -100,7 +100,7 @@ func (m *Machine) callRoll() {
 	}
 	dials := m.dialling()
 	for _, r := range m.relays {
-		asks := m.wantsReceipt(r) || !r.warm && len(r.copies) > 0 && m.watchesAll()
+		asks := m.wantsReceipt(r)
 		if asks && !r.warm && !r.queued {
 			asks, dials = dials < tuning.RollDials, dials+1
 		}

@@ -89,24 +89,3 @@ func TestASlowHolderCountsOnlyIfNoOtherRelayCanTakeItsLots(t *testing.T) {
 		}
 	}
 }
-
-func TestAHolderThatLeftAfterSigningIsReplacedBeforeTheRollCall(t *testing.T) {
-	r := newRig(t, 60, 8, 0, 80*time.Second)
-	for r.m.sent == 0 || r.m.opened < len(r.m.stripes) {
-		r.run(trip)
-	}
-	at := slices.IndexFunc(r.m.relays, func(h *relay) bool { return !h.warm && len(h.copies) > 0 })
-	if at < 0 || r.m.timeLeft() < tuning.Standstill {
-		t.Fatalf("every holder is connected, with %v left", r.m.timeLeft())
-	}
-	left := r.fakes[r.m.relays[at].ID[0]-1]
-	lots := r.signed(left)
-	for r.stop(left); !r.m.rolling; {
-		r.run(trip)
-	}
-	for lot := range lots.All() {
-		if r.holders(lot) < 3 {
-			t.Errorf("lot %d has %d holders", lot, r.holders(lot))
-		}
-	}
-}

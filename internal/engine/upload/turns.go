@@ -44,19 +44,13 @@ func (m *Machine) measureTurns() {
 }
 
 // needs reports whether r has a use for a connection. A relay that is down is dialled until it is back, to be told
-// what it may forget. A relay that has signed for all its lots is left alone until the end is near, as long as
-// the roster lists it.
+// what it may forget. A relay that has signed for all its lots is left alone until the roll call, as long as the
+// roster lists it.
 func (m *Machine) needs(r *relay) bool {
 	if len(r.unsigned()) > 0 || r.owedForget || !r.downAt.IsZero() || r.rows > 0 {
 		return true
 	}
-	return len(r.copies) > 0 && (r.unlisted || r.roll != nil || m.wantsReceipt(r) || m.rolling && r.warm && !m.crowded() || m.watchesAll())
-}
-
-// watchesAll reports whether every holder is to be connected and pinged. It takes some seconds to find that one has
-// left and to copy its lots, and the roll call would begin that only when the line is about to fall idle.
-func (m *Machine) watchesAll() bool {
-	return m.timeLeft() < tuning.Standstill && len(m.relays) <= m.turns() && !m.crowded()
+	return len(r.copies) > 0 && (r.unlisted || r.roll != nil || m.wantsReceipt(r) || m.rolling && r.warm && !m.crowded())
 }
 
 func (m *Machine) crowded() bool { return m.now.Sub(m.crowdedAt) < tuning.Standstill }
