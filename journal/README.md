@@ -145,6 +145,7 @@ These are gone, but their lessons shaped the present one.
 - [far-links](far-links.md): filling a long, lossy link.
 - [pool-by-uplink](pool-by-uplink.md): a crowd's pool follows the lines, and is used in two halves.
 - [ten-gigabit](ten-gigabit.md): a sink for 10 Gbit/s, a collector with no room, parity in the cache, and why a send ends idle.
+- [tail-and-rush](tail-and-rush.md): the rules that did not shorten a send's idle end, and why a rush left half of the relays idle.
 - [ten-gigabit-send](ten-gigabit-send.md): what held a send to a third of 10 Gbit/s: a closed TCP window, the lab, and the relays' handshakes.
 - [where-the-time-goes](where-the-time-goes.md): the main job on 150 machines, beside its limit, and its hard cases.
 - [where-the-time-goes-2](where-the-time-goes-2.md): the same table with a wider pool and the new shapes, on busier machines.
