@@ -7,3 +7,4 @@ One machine can't carry 40 recipients at 1 Gbit/s and 2,000 relays, so this take
 
 A second question needs one machine of 32 cores: what holds a send at 10 Gbit/s to a third of its line?
 That machine left a third: with three copies its relays and the lab fill all its other cores, so what does the sender reach when the relays have machines of their own? That takes 8 cores for each user, and 16 machines for the 32 relays.
+A fourth needs true timers and 440 GB of disk, and so 78 machines [as before](long-on-real-machines.md): do the sends and receives of `long` meet 1.015 and 1.01 now?
