@@ -20,3 +20,10 @@ A file that is moved out of such a folder, or whose original is deleted, leaves 
 **A second contact beside the first.** No fact tells a person's new key from another person. Asking after any new contact would catch all, and would have a studio retype 40 recipients at most corrections, which drops people. So the send asks if a newer contact's name has the words of an heir's. That is a guess, so it only asks: the page keeps the old id in its form, and `autosend` takes the two for different people. A second contact under an unlike name stays unseen.
 
 The first form of the question about strangers also stopped at a house that had used its link, which `TestReleasedVersionsGoOn` showed on the data of two releases. Teams of one are now left out of it.
+
+## A regression: the guess chose recipients
+
+A model that tested the change found it. With a contact `bob-assistant` beside `bob`, `autosend` held a card's correction as `key_changed`. After `--allow` it went to the command's recipients, as after a true change of key. So someone who had since been added to the command got the whole old card, and someone added to the delivery was dropped.
+Now a consent to a mere guess keeps the inherited recipients, and is noted with the earlier version. Only a command that names the second contact in place of the first confirms the guess. `TestALikeNameChoosesNoRecipient` shows both.
+
+The same tester saw that contacts such as `post` and `post-london`, which are older than the upgrade, hold each earlier card once. The changelog says so. A repeated `--ref` of a lost delivery also advised putting its files back, which fails if their times differ. It now names `baton heal`; the script `ref-hint-for-files-put-back` shows that.

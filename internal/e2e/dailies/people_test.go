@@ -260,3 +260,26 @@ func TestACorrectionWaitsIfTheCommandHasDroppedARecipient(t *testing.T) {
 		s.expect(s.once(), 5, "held spot other_people")
 	})
 }
+
+func TestALikeNameChoosesNoRecipient(t *testing.T) {
+	play(t, func(s scene) {
+		s.write(treetest.Files{"A001/a": "one", "A002/a": "two"})
+		s.expect(s.once(), 0, "handed_off A001", "handed_off A002")
+		s.run(s.alice, "contact", "add", "bob-new", s.carol.ID)
+		s.write(treetest.Files{"A001/b": "late", "A002/b": "later"})
+		s.expect(s.onceFor("bob,carol"), 5, "held A001 key_changed", "held A002 key_changed")
+
+		s.allow("A001")
+		kept := s.expect(s.onceFor("bob,carol"), 5, "handed_off A001 2")[0]
+		s.wantDelivery(s.bob, kept, treetest.Files{"a": "one", "b": "late"})
+		ct.Fails(s.t, s.carol.Run(s.t.Context(), "receive", kept.Delivery, "--out", s.t.TempDir()), 3)
+
+		s.expect(s.onceFor("bob-new"), 5, "held A002 other_people")
+		s.allow("A002")
+		s.expect(s.onceFor("bob-new"), 5) // it has told of the key already
+		s.allow("A002")
+		moved := s.expect(s.onceFor("bob-new"), 0, "handed_off A002 2")[0]
+		s.wantDelivery(s.carol, moved, treetest.Files{"a": "two", "b": "later"})
+		ct.Fails(s.t, s.bob.Run(s.t.Context(), "receive", moved.Delivery, "--out", s.t.TempDir()), 3)
+	})
+}

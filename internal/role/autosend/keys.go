@@ -3,6 +3,7 @@ package autosend
 // This file keeps a card from going to a contact's changed key.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,12 +52,30 @@ func (t *try) checkKeys(to sender.Addressees) error {
 	return t.accept(to)
 }
 
+// afterKeyChange returns the recipients of a correction that a person has allowed in spite of changed, or none if it
+// keeps its inherited ones. A like name is only a guess, which the command confirms by naming that contact in place of
+// the first.
+func (t *try) afterKeyChange(changed *sender.KeyChangedError) (sender.Addressees, error) {
+	to, err := t.To()
+	contacts, unread := t.Account.Home.Contacts()
+	if err = cmp.Or(err, unread); err != nil {
+		return to, err
+	}
+	ids := idsOf(to)
+	if slices.ContainsFunc(changed.Changes, func(c home.KeyChange) bool {
+		return c.Second == "" || slices.Contains(ids, contacts[c.Second]) && !slices.Contains(ids, c.Old)
+	}) {
+		return to, t.checkKeys(to)
+	}
+	return sender.Addressees{}, changed.Dismiss()
+}
+
 func describe(changes []home.KeyChange) string {
 	var what []string
 	for _, c := range changes {
 		switch {
 		case c.Second != "":
-			what = append(what, "your new contact "+printable.Text(c.Second)+" may be another id of "+printable.Text(c.Name))
+			what = append(what, "your contact "+printable.Text(c.Second)+" may be another id of "+printable.Text(c.Name))
 		case c.New == identity.ID{}:
 			what = append(what, printable.Text(c.Name)+" is no longer a contact")
 		default:

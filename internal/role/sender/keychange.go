@@ -25,6 +25,8 @@ const keyChangesFile = "key-changes.1"
 type KeyChangedError struct {
 	error
 	Changes []home.KeyChange
+	// Dismiss notes that the old ids are still right, so that the next try inherits them.
+	Dismiss func() error
 }
 
 // noteKeyChanges adds to a delivery's note those of known whose old ids the user names in it.
@@ -90,5 +92,6 @@ func (s *send) checkKeys(known *record.Record) error {
 	if known != nil {
 		hint += "; first end the unfinished upload with `baton cancel " + known.ID.Short() + "`"
 	}
-	return fault.WithHint(fault.Usage.Wrap(&KeyChangedError{fmt.Errorf("your contacts have changed since delivery %s was sent: %s", s.Replaces.Short(), strings.Join(what, ", ")), changes}), hint)
+	dismiss := func() error { return noteKeyChanges(s.Home, s.Replaces, changes, heirs) }
+	return fault.WithHint(fault.Usage.Wrap(&KeyChangedError{fmt.Errorf("your contacts have changed since delivery %s was sent: %s", s.Replaces.Short(), strings.Join(what, ", ")), changes, dismiss}), hint)
 }

@@ -99,7 +99,7 @@ func (s *send) awaitCopies(ctx context.Context, known *record.Record, mayHaveFil
 		}
 		why := shortage(known, held) + ", and this send does not have its files to upload"
 		if held.Verdict == placement.Lost {
-			return Result{}, false, fault.WithHint(fault.Later.Errorf("%s", why), "it recovers if its relays return, or if you put its files back and run this again")
+			return Result{}, false, fault.WithHint(fault.Later.Errorf("%s", why), "it recovers if its relays return, or with `baton heal "+known.ID.Short()+" PATH` and a copy of its files")
 		}
 		s.Progress.Wait(why)
 		if err := wait.Sleep(ctx, tuning.ReceiptLife); err != nil {
