@@ -49,7 +49,7 @@ func (c *card) give(bundle []byte) {
 // serve works one queue in both directions until ctx ends, and then closes it. sent gets what the host sends.
 func (c *card) serve(ctx context.Context, queue int, sent func(bundle []byte)) {
 	q, buffer := c[queue], make([]byte, bundleBytes)
-	defer unix.Close(q.fd) //nolint:errcheck // nothing is left to write
+	defer unix.Close(q.fd)
 	for empty := 0; ctx.Err() == nil; {
 		empty++
 		for range min(len(q.coming), 16) {
