@@ -24,7 +24,7 @@ The first came before the work. The other two ran in turns on other machines, wh
 | Its further bytes; the goal is 1% | 3.3% | **3.0%** | 2.8% |
 | Its idle seconds: start; middle; end, where the goal is 2 | 2.0; 4.1; 7.6 | 1.6; 1.2; **6.5** | 1.8; 2.6; 5.8 |
 | Its CPU withheld | 24% | 3% | 8% |
-| Rows whose parity relays built, of 299 | 261 | 263 | 262 |
+| Rows whose parity relays built, of 307 | 261 | 263 | 262 |
 | Relays' dials for pieces | 289,000 | 164,000 | not counted |
 | Recipients: half; 90%; last | 1.021; 1.032; 1.226 | 1.021; 1.068; 1.983 | 1.019; 1.032; 1.970 |
 | Peak memory of a client, MB | 437 | 455 | 443 |
@@ -41,7 +41,7 @@ The first came before the work. The other two ran in turns on other machines, wh
 | 5.5 | the sender's further bytes | see below |
 | 4 | the lab, between the two | |
 
-**The model's gain in bytes did not come true.** It has 1.3% after [the new rules for builders](further-bytes.md), with the sender putting the parity of 8 rows. Here relays built as many rows as before, and the sender encoded 338 rows for 299.
+**The model's gain in bytes did not come true.** It has 1.3% after [the new rules for builders](further-bytes.md), with the sender putting the parity of 8 rows. Here relays built as many rows as before, and the sender encoded 338 rows for 307.
 So it probably gave the further rows to builders, and then raced or replaced them. Real builders are slower than the model's, and I did not find why. The next step is to log each row that the sender takes back, with its reason.
 
 At the true size the start and the end are a five-thousandth of the send. Only the further bytes and the middle grow with the package.
