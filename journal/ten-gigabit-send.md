@@ -1,6 +1,7 @@
 # A send at 10 Gbit/s
 
-SUMMARY
+**Most of the miss was the lab's, and the rest of it is the relays' share of the one machine.** With one copy a sender on four cores fills 0.96 of 10 Gbit/s. With three it fills 0.49 to 0.59, and takes 1.8 to 2.1 times its limit.
+The changes to baton made that send a tenth quicker. It is still slower than the release's, which gives 32 relays less parity.
 
 A model ran and read all of this. It follows [the first attempt](ten-gigabit.md), which left a send at a third of its line and could not say why.
 The search ran on two virtual machines of 32 EPYC cores of family 25 with AVX-512, whose hosts withheld from nothing to a third of their CPU. Those are single runs of `scripts/ten-gigabit` with 10 GB, good only for large effects.
@@ -86,8 +87,46 @@ I then gave the relays 16 machines of their own, with the workload `ten-gigabit`
 
 ## Timed in turns
 
-TIMED
+These ran on quiet machines of 32 EPYC cores, old and new in turns, with the new lab unless stated. Each table had its own machine. Cells are the three runs.
+
+| Three copies, 16 GB | Seconds; the line needs 13.3 | Share of the line | CPU-seconds | Peak MB |
+|---|---|---|---|---|
+| 787c35a3, before this work | 27.6, 33.2, 27.7 | 0.53, 0.42, 0.51 | 88, 99, 84 | 805, 574, 556 |
+| bbbd6936, after | **24.2, 25.3, 25.8** | 0.58, 0.56, 0.54 | 72, 71, 70 | 537, 540, 612 |
+
+The cores waited 160 s for their host in the second run before. The later commit also has [the new rules for builders](further-bytes.md). Each change's own gain was measured only in the single runs above.
+
+| Three copies, 20 GB | Send, s; the line needs 16.6 | Share | Peak MB | Busy, of the other 28 cores | Receive: share; peak MB |
+|---|---|---|---|---|---|
+| bb3da490, with its own lab | 35.8, 47.5, 45.4 | 0.48, 0.35, 0.38 | 975, 792, 805 | 20, 17, 17 | not run |
+| bb3da490 | 29.1, 27.1, 29.5 | 0.63, 0.65, 0.58 | 665, 846, 632 | 21, 23, 21 | 0.93, 0.93, 0.94; 672 to 690 |
+| 90f92361 | **30.6, 33.9, 34.4** | 0.59, 0.51, 0.49 | 599, 531, 522 | 25, 26, 26 | 0.93, 0.93, 0.91; 654 to 679 |
+
+**So the release is quicker here, in all three pairs.** Among 32 relays it uses 64+6, which [lost data under churn](margin-for-chance.md). Today's 80+16 has the relays store a tenth more, and fold each input 16 times and not 6. That is the likely cause, since the code before this work was slower still. I did not time the shape alone.
+
+| One copy, 12 GB | Send, s | Bytes over the package | Share | Peak MB |
+|---|---|---|---|---|
+| bb3da490 | 15.3, 15.3, 15.2 | 1.09 | 0.92, 0.89, 0.95 | 760, 868, 925 |
+| After, once, on another machine | 14.2 | 1.20 | 0.96 | 644 |
+
+The release fills the line too, once it has its rate. The open window saves the seconds before that.
+
+### What it costs elsewhere
+
+| `batonlab far`, seconds | bb3da490: send | 90f92361 | bb3da490: receive | 90f92361 |
+|---|---|---|---|---|
+| 2 GB, 1 Gbit/s, 80 ms, 32 relays of 300 Mbit/s | 23.2, 21.6, 22.2 | **23.1, 23.9, 23.9** | 21.8, 21.2, 21.4 | 21.4, 21.7, 21.8 |
+| 2 GB, 1 Gbit/s, three sites, 120 relays | 25.7, 25.6, 26.2 | 24.4, 25.9, 25.2 | | |
+| 300 MB, 200 Mbit/s, 200 ms, 2% loss, CUBIC | 17.3, 18.2, 17.9 | **18.4, 19.4, 18.0** | 17.7, 17.4, 17.6 | 17.1, 17.7, 16.4 |
+| 100 MB, 50 Mbit/s, 80 ms | 19.3, 19.2, 19.2 | 19.2, 19.3, 19.2 | 17.6, 17.7, 17.9 | 17.7, 17.7, 17.7 |
+| 4 MB, 2 Mbit/s, 200 ms | 21.7, 23.5, 21.9 | 22.0, 21.9, 21.8 | 18.6, 18.6, 18.6 | **19.1, 19.3, 19.2** |
+
+Ordinary lines gain nothing, since their many flows each need less than the closed window allowed. The first send moves 1.16 times its package for 1.08, which is the shape. At three sites a sender peaks at 460 MB for 425.
+The lossy send and the slowest receive each lose 3%. I did not find why. One earlier pair with only the window changed showed no loss in that receive, and three such pairs showed about as much in the lossy send.
 
 ## What stands in the way
 
-STANDS
+- **No machine here carries three copies at this rate.** Relays and lab fill 25 or 26 of 28 cores at half of it, and separate machines have too slow a network. So 0.9 with three copies is neither shown nor ruled out. The model, with cores to spare, sends 20 GB in 1.25 times its limit.
+- **The relays could do less.** Folding an input into 16 sums takes 16 passes with AVX2, a twelfth of their CPU. The library has wider kernels for several inputs and outputs at once. I did not try them.
+- **Ordinary relays are the next limit.** I gave the model's main job a sender of 10 Gbit/s and 100 GB, among its 2,000 relays of 40 to 400 Mbit/s. It took 1.69 times its limit, on one seed, and its line was idle for a third of that. Each of a stripe's lots then needs 125 Mbit/s, which is more than most relays have. Filling several stripes at once should help (reasoned).
+- **A receive has 0.91 to 0.93, not 0.95,** and 650 to 680 MB. I tried only the size of its window.

@@ -48,7 +48,18 @@ At the true size the start and the end are a five-thousandth of the send. Only t
 
 ## `long`
 
-LONG
+It ran once with commit 90f92361, [as before](long-on-real-machines.md#the-method). All 44 transfers ended with the right bytes, and the checker found no broken promise in 79 commands.
+
+| Median, worst | Now | The last run | Goal |
+|---|---|---|---|
+| 8 sends of half an hour | **1.026, 1.048** | 1.038, 1.151 | 1.015 |
+| 27 receives of half an hour | 1.008, **1.035** | 1.017, 1.141 | 1.01 |
+| CPU withheld from the median sender; recipient | 1%; 4% | 8 or 9% | |
+
+The machines were quieter, so this is no comparison of the programs. No send met its goal. The receive at the 90% had 1.013.
+
+**The sends' miss is bytes, not idle time.** The median sender lost 35 s to what its line carried beyond the package, and 11 s to waiting. Only 0.8% of the package, or 14 s, went through its sockets.
+The other 20 s are probably TCP's own: packets that are not full, repeats and acknowledgements, on lines of 12 to 52 Mbit/s. I did not tell those apart. The worst send was also idle for 34 s in its middle, and the worst receive waited for 46 s with 8% of its CPU withheld. I traced neither.
 
 ## The table
 
