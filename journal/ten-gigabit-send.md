@@ -1,6 +1,6 @@
 # A send at 10 Gbit/s
 
-**Most of the miss was the lab's, and the rest of it is the relays' share of the one machine.** With one copy a sender on four cores fills 0.96 of 10 Gbit/s. With three it fills 0.49 to 0.59, and takes 1.8 to 2.1 times its limit.
+**Most of the miss was the lab's, and the rest of it is the relays' share of the one machine.** With one copy a sender on four cores fills 0.80 to 0.96 of 10 Gbit/s. With three it fills 0.49 to 0.59, and takes 1.8 to 2.1 times its limit.
 The changes to baton made that send a tenth quicker. It is still slower than the release's, which gives 32 relays less parity.
 
 A model ran and read all of this. It follows [the first attempt](ten-gigabit.md), which left a send at a third of its line and could not say why.
@@ -94,7 +94,7 @@ These ran on quiet machines of 32 EPYC cores, old and new in turns, with the new
 | 787c35a3, before this work | 27.6, 33.2, 27.7 | 0.53, 0.42, 0.51 | 88, 99, 84 | 805, 574, 556 |
 | bbbd6936, after | **24.2, 25.3, 25.8** | 0.58, 0.56, 0.54 | 72, 71, 70 | 537, 540, 612 |
 
-The cores waited 160 s for their host in the second run before. The later commit also has [the new rules for builders](further-bytes.md). Each change's own gain was measured only in the single runs above.
+The cores waited 160 s for their host in the second run before. The later commit also has [the new rules for builders](further-bytes.md). The rules for memory and for further flows were measured alone only in the single runs above.
 
 | Three copies, 20 GB | Send, s; the line needs 16.6 | Share | Peak MB | Busy, of the other 28 cores | Receive: share; peak MB |
 |---|---|---|---|---|---|
@@ -109,7 +109,13 @@ The cores waited 160 s for their host in the second run before. The later commit
 | bb3da490 | 15.3, 15.3, 15.2 | 1.09 | 0.92, 0.89, 0.95 | 760, 868, 925 |
 | After, once, on another machine | 14.2 | 1.20 | 0.96 | 644 |
 
-The release fills the line too, once it has its rate. The open window saves the seconds before that.
+The release fills the line too, once it has its rate. The open window saves the seconds before that. This is its own gain, on a machine whose cores waited up to 41 s for their host:
+
+| One copy, 10 GB | Send, s | Share | CPU-seconds |
+|---|---|---|---|
+| bb3da490, with less parity | 13.6, 16.0, 16.0 | 0.85, 0.64, 0.57 | 39, 48, 47 |
+| bbbd6936 without the larger buffer | 17.0, 17.4, 16.2 | 0.69, 0.68, 0.68 | 52, 53, 49 |
+| bbbd6936 | **12.4, 13.9, 13.3** | 0.93, 0.80, 0.83 | 39, 45, 44 |
 
 ### What it costs elsewhere
 
